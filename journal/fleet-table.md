@@ -24,6 +24,11 @@ A host learnt of a drain only from the donor that drained, and nothing of other 
 
 A rescue's margin, a 256th of the donor, stays in `taker.cpp`. It is that donor's own, and does not depend on the fleet.
 
+## A thousand donors
+
+The directory sorted and hashed its whole list for each newcomer. Its digest is now a sum, and a donor asks only its seeds and about 16 others for their lists. `fleet_model` with 1,100 donors then still took 178 s of a core,
+half of it in a walk of all peers for each heartbeat that was due. With a queue it takes 93 s. Every donor still calls every other.
+
 ## What it does not close
 
 [`one-full-tmpfs-stops-allocations`](bugs/one-full-tmpfs-stops-allocations.md) is no lack of knowledge. Donors of 8, 96 and 96 MiB can repair only 8 after a large one dies, so no ceiling grants more and keeps the promise.

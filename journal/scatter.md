@@ -1,5 +1,7 @@
 # How widely to scatter
 
+This weighs sets of donors, and counts bytes. It missed that [each process can be kept on few](groups.md) while the fleet still uses every pair.
+
 Let each donor share extents with *S* others. All *S* then take part in its repair, but a second death among them
 loses data. The model gives 7.6 Gbit/s of repair for each partner at 25 Gbit/s, and 3.05 at 10. The rest of this page is
 arithmetic on those two rates, for 1.5 TiB and 3.2 s of grace; narrow scatter was not built.

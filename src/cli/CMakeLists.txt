@@ -30,6 +30,7 @@ farfence_unit_test(cli_test SOURCES fleet/health_test.cpp fleet/named_runs_test.
   LIBRARIES farfence_operator)
 
 add_executable(farfence_cli
+  commands/at_risk.cpp
   commands/daemons.cpp
   commands/doctor.cpp
   commands/explain_set.cpp

@@ -176,7 +176,10 @@ void Rescuer::plan_offers(const Holding& own, std::span<const Holder> others, In
     const bool in_vain = std::exchange(doubt.offered, now) - doubt.hope >= kPatience;
     if (in_vain) doubt.hope = now;
     if (in_vain && partners.empty()) ++doubt.takers_tried;
-    if (in_vain || partners.empty()) taker = choose_taker(own.ticket + doubt.takers_tried, others);
+    // In a large fleet, all that this donor has of one process goes to one taker.
+    const bool scatters = peers_.size() < wire::kMostDonorsToScatterOver;
+    const uint64_t seed = scatters ? own.ticket : own.ticket / wire::kTicketsOfProcess;
+    if (in_vain || partners.empty()) taker = choose_taker(seed + doubt.takers_tried, others);
     if (in_vain && !partners.empty()) ++doubt.takers_tried;  // This one gets a single offer.
     if (taker) partners.insert(*taker);
   }

@@ -9,10 +9,12 @@ add_library(farfence_pager STATIC
   fleet/donor_watch.cpp
   fleet/fleet.cpp
   fleet/fleet_state.cpp
+  fleet/group_moves.cpp
   fleet/host_copies.cpp
   fleet/host_room.cpp
   fleet/placement.cpp
   fleet/placer.cpp
+  fleet/process_groups.cpp
   fleet/trials.cpp
   link/link_scheduler.cpp
   link/weighted_queue.cpp
@@ -52,7 +54,8 @@ add_library(farfence_pager STATIC
 target_link_libraries(farfence_pager PUBLIC
   farfence_cache farfence_crypto farfence_room farfence_wire absl::btree absl::flat_hash_map absl::inlined_vector
   absl::node_hash_map)
-farfence_unit_test(fleet_test SOURCES fleet/fleet_test.cpp fleet/pulse_test.cpp state/recorded_address_test.cpp
+farfence_unit_test(fleet_test SOURCES fleet/fleet_test.cpp fleet/groups_test.cpp fleet/pulse_test.cpp
+  state/recorded_address_test.cpp
   LIBRARIES farfence_pager)
 farfence_unit_test(extent_map_test SOURCES replicas/extent_map_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(pool_test SOURCES pools/pool_test.cpp LIBRARIES farfence_pager)

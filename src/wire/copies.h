@@ -28,6 +28,9 @@ constexpr uint64_t ticket_of(uint64_t first_ticket, Extent extent) {
   return first_ticket + kTicketStep * extent;
 }
 
+// In a fleet so small, one process may need every donor's link, and no placement makes two deaths harmless.
+inline constexpr size_t kMostDonorsToScatterOver = 8;
+
 inline constexpr uint32_t kFullCeiling = 1'000'000;
 inline constexpr size_t kMaxCopiesPerMessage = 1024;
 

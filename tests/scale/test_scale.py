@@ -35,6 +35,13 @@ def test_300_modelled_hosts_fill_a_new_donor_and_then_stop():
     assert outcome["finished"] and outcome["single_copy_bytes"] == 0
     assert 0.85 <= outcome["emptiest"] and outcome["fullest"] <= 1.15
     assert outcome["copied_bytes"] <= 1.25 * (2 << 30), "copies went back and forth"
+    assert outcome["copied_before_bytes"] <= 0.08 * 40 * (2 << 30), "too much moved to even out the start"
+
+
+def test_two_modelled_deaths_hit_few_processes_after_many_deaths_and_drains():
+    outcome = model("age", hosts=10, donors=40, processes=48, stored="1600M", group_extents=32, uneven=True, changes=8)
+    assert outcome["single_copy_bytes"] == 0 and outcome["fullest"] <= 1.15
+    assert outcome["hit_percent"] < 0.2 and outcome["largest_hit_percent"] < 1.1
 
 
 def test_a_fleet_survives_a_donor():

@@ -50,6 +50,7 @@ Command set_command();
 Command drain_command();
 Command resize_command();
 Command ok_to_stop_command();
+Command at_risk_command();
 Command forget_command();
 Command free_ended_boots_command();
 Command doctor_command();

@@ -158,6 +158,8 @@ Options host_options() {
              {"user-reserve-limit", Type::size, "The most cache that one user, root aside, may reserve"},
              {"user-commit-limit", Type::size, "The most far memory for one user, root aside"},
              {"polling-cores", Type::count, "Cores that may spin for replies (default: half of them)"},
+             {"scatter-up-to", Type::count,
+              "With no more donors than this, spread each process over all of them (default: 8)"},
              {"no-fence", Type::flag, "For comparison: one shared queue, and an unscheduled link"},
              {"no-damping", Type::flag, "For comparison: quotas follow each epoch's miss curves at once"},
          } +
@@ -200,6 +202,7 @@ Result<host::HostOptions> host_from(const Settings& settings) {
   host->process_commit_limit_bytes = settings.get<uint64_t>("process-commit-limit");
   host->user_reserve_limit_bytes = settings.get_or<uint64_t>("user-reserve-limit", UINT64_MAX);
   host->user_commit_limit_bytes = settings.get_or<uint64_t>("user-commit-limit", UINT64_MAX);
+  host->scatters_up_to = settings.get_or<uint64_t>("scatter-up-to", wire::kMostDonorsToScatterOver);
   host->polling_cores = settings.get_or<uint64_t>("polling-cores", cores_to_spin_on());
   return host;
 }

@@ -166,6 +166,7 @@ Json forget(Fleet& fleet, const std::string& name, Address address) {
 Json Commands::operator()(const Json& request) const {
   const auto command = request.at("command").get<std::string>();
   if (command == "status") return status();
+  if (command == "at-risk") return at_risk(request.at("donors"));
   if (command == "forget-unknown") {
     std::ignore = hear_from_donors();
     fleet_.copies.forget_unknown_donors();
@@ -225,6 +226,7 @@ Json Commands::status() const {
     const Run& run = *process->origin().run;
     Json& entry = status["partitions"].emplace_back(describe(report));
     entry["name"] = runs_.spec_of(run).name.view();
+    entry["donor_sets"] = report.extents_by_donors.size();
     entry["pid"] = process->pid();
     entry["library_release"] = process->origin().link.channel().ends.librarys_release.view();
     const Instant now = clock_now();
@@ -267,6 +269,31 @@ Json Commands::explain(const Run& run) const {
   Json answer = run.cache->explain();
   answer["paging_bits_per_second"] = runs_.spec_of(run).paging_bits_per_second;
   return answer;
+}
+
+// A donor is named by its address or its identity. Those that are out of reach count as lost too.
+Json Commands::at_risk(const std::set<std::string>& named) const {
+  std::ignore = hear_from_donors();
+  const std::vector<DonorReport> donors = fleet_.report();
+  const auto survives = [&](DonorIndex index) {
+    return index < donors.size() && donors[index].view.up() &&
+           !named.contains(net::to_string(donors[index].view.address)) &&
+           !named.contains(fmt::format("{:016x}", donors[index].identity));
+  };
+  Json hit = Json::array();
+  const Processes::Census census = processes_.census();
+  for (const auto& process : census.living) {
+    uint64_t extents = 0;
+    const PartitionReport report = process->report();
+    for (const auto& [holders, count] : report.extents_by_donors)
+      extents += std::ranges::any_of(holders, survives) ? 0 : count;
+    if (extents == 0) continue;
+    hit.push_back({{"name", runs_.spec_of(*process->origin().run).name.view()},
+                   {"host", options_.name},
+                   {"pid", process->pid()},
+                   {"bytes", extents * kExtentBytes}});
+  }
+  return {{"processes", std::move(hit)}};
 }
 
 Json Commands::set(Run& run, const Json& request) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "admin/protocol.h"
 #include "host/daemon/host_daemon.h"
 #include "host/daemon/processes/admission.h"
@@ -30,6 +32,7 @@ class Commands {
  private:
   [[nodiscard]] admin::Json status() const;
   [[nodiscard]] admin::Json explain(const Run& run) const;
+  [[nodiscard]] admin::Json at_risk(const std::set<std::string>& named) const;
   [[nodiscard]] admin::Json set(Run& run, const admin::Json& request) const;
   [[nodiscard]] bool hear_from_donors() const;
 

@@ -29,6 +29,7 @@ struct HostOptions {
   uint64_t user_reserve_limit_bytes = UINT64_MAX;  // For each user but root, over all their runs.
   uint64_t user_commit_limit_bytes = UINT64_MAX;   // Likewise.
   unsigned polling_cores = 0;
+  size_t scatters_up_to = 0;  // See FleetOptions.
 };
 
 // Returns only if it cannot start. SIGTERM or SIGINT ends the process, and programs wait for the next daemon.

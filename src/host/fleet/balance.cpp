@@ -7,7 +7,6 @@
 namespace farfence::host {
 namespace {
 
-constexpr double kGain = 0.2;  // Of the excess, each round. Loads are up to two rounds old.
 // A smaller gap between two donors is not worth a move.
 constexpr double kGapOfMean = 0.08;
 constexpr double kGapExtents = 3;
@@ -30,34 +29,20 @@ bool takes_part(const DonorView& donor) {
   return donor.up() && !donor.ailing() && !donor.draining && donor.capacity_extents != 0;
 }
 
-std::vector<Move> one_round_of(std::vector<Move> moves, std::mt19937_64& random) {
-  std::ranges::shuffle(moves, random);
-  moves.resize(std::min(moves.size(), kMovesPerRound));
-  return moves;
-}
-
 }  // namespace
 
-std::vector<Move> plan_moves(const FleetView& fleet, std::span<const size_t> own_copies,
-                             std::mt19937_64& random) {
+std::vector<Excess> excesses_in(const FleetView& fleet) {
   Pool all;
   std::map<uint32_t, Pool> domains;
-  for (size_t index = 0; index < fleet.size(); ++index) {
-    const DonorView& donor = fleet[index];
-    const bool missing = !donor.up() || donor.ailment == Ailment::mute;
-    if (missing && own_copies[index] != 0) return {};  // Repair comes first.
+  for (const DonorView& donor : fleet) {
     if (!takes_part(donor)) continue;
     all.add(donor);
     domains[donor.domain].add(donor);
   }
 
-  std::vector<Move> moves;
+  std::vector<Excess> excesses;
   for (size_t index = 0; index < fleet.size(); ++index) {
     const DonorView& donor = fleet[index];
-    if (donor.ailing() && own_copies[index] != 0) {  // It would be a poor source for a repair.
-      moves.insert(moves.end(), kMovesPerRound,
-                   {static_cast<DonorIndex>(index), Room(table_of(fleet)).ceiling(Claim::latency)});
-    }
     if (!takes_part(donor)) continue;
     // With two domains, every extent has a copy in each.
     const Pool& pool = domains.size() > 2 ? all : domains[donor.domain];
@@ -70,17 +55,37 @@ std::vector<Move> plan_moves(const FleetView& fleet, std::span<const size_t> own
     if (donor.fill() > 1)
       ceiling =
           std::ranges::max(ceiling, Room(table_of(fleet)).ceiling(Claim::latency), {}, &Ceiling::millionths);
-    if (donor.fill() <= mean || !has_room(*pool.emptiest, ceiling)) continue;
-
-    const double share = kGain * (1 - mean / donor.fill()) * static_cast<double>(own_copies[index]);
-    const auto count = static_cast<size_t>(share + std::uniform_real_distribution()(random));
-    moves.insert(moves.end(), std::min(count, kMovesPerRound), {static_cast<DonorIndex>(index), ceiling});
+    if (donor.fill() > mean && has_room(*pool.emptiest, ceiling))
+      excesses.push_back({static_cast<DonorIndex>(index), 1 - mean / donor.fill(), ceiling});
   }
-  return one_round_of(std::move(moves), random);
+  return excesses;
 }
 
-std::vector<Move> moves_to_make_way(const FleetView& fleet, std::span<const size_t> own_copies,
-                                    std::mt19937_64& random) {
+bool repair_comes_first(const FleetView& fleet, std::span<const size_t> own_copies) {
+  for (size_t index = 0; index < fleet.size(); ++index) {
+    if ((!fleet[index].up() || fleet[index].ailment == Ailment::mute) && own_copies[index] != 0) return true;
+  }
+  return false;
+}
+
+std::vector<Move> plan_moves(const FleetView& fleet, std::span<const Excess> excesses,
+                             std::span<const size_t> own_copies, std::mt19937_64& random) {
+  std::vector<Move> moves;
+  for (size_t index = 0; index < fleet.size(); ++index) {
+    if (!fleet[index].ailing() || own_copies[index] == 0) continue;
+    // It would be a poor source for a repair.
+    moves.insert(moves.end(), kMovesPerRound,
+                 {static_cast<DonorIndex>(index), Room(table_of(fleet)).ceiling(Claim::latency)});
+  }
+  for (const Excess& excess : excesses) {
+    const double share = excess.part * static_cast<double>(own_copies[excess.donor]) / kRoundsToBalance;
+    const auto count = static_cast<size_t>(share + std::uniform_real_distribution()(random));
+    moves.insert(moves.end(), std::min(count, kMovesPerRound), {excess.donor, excess.ceiling});
+  }
+  return moves;
+}
+
+std::vector<Move> moves_to_make_way(const FleetView& fleet, std::span<const size_t> own_copies) {
   std::set<uint32_t> with_room;
   for (const DonorView& donor : fleet) {
     if (takes_part(donor) && has_room(donor, wire::kFullCeiling)) with_room.insert(donor.domain);
@@ -95,7 +100,7 @@ std::vector<Move> moves_to_make_way(const FleetView& fleet, std::span<const size
                  {static_cast<DonorIndex>(index), wire::kFullCeiling, *with_room.begin()});
   }
   if (full.size() < 2) return {};  // Every extent has a copy there already.
-  return one_round_of(std::move(moves), random);
+  return moves;
 }
 
 }  // namespace farfence::host

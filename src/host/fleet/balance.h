@@ -16,18 +16,31 @@ struct Move {
   DonorIndex from = 0;
   Ceiling ceiling;
   std::optional<uint32_t> only_room;  // The domain that has it, if no other does.
+  SharedGroup group;                  // If any, the copy must be one of its,
+  DonorList to;                       // and go to one of these.
 };
 
 inline constexpr Duration kBalanceRound = 1s;
 inline constexpr size_t kMovesPerRound = 8;
+inline constexpr double kRoundsToBalance =
+    5;  // Each takes on that part of an excess. Loads are up to two old.
 
-// One round's moves. `own_copies` is how many copies this host has on each donor.
-std::vector<Move> plan_moves(const FleetView& fleet, std::span<const size_t> own_copies,
-                             std::mt19937_64& random);
+// A donor that is fuller than it should be.
+struct Excess {
+  DonorIndex donor = 0;
+  double part = 0;  // Of its copies.
+  Ceiling ceiling;  // For the donors that take them.
+};
+
+std::vector<Excess> excesses_in(const FleetView& fleet);
+// `own_copies` is how many copies this host has on each donor.
+[[nodiscard]] bool repair_comes_first(const FleetView& fleet, std::span<const size_t> own_copies);
+// Moves of any copies, off ailing donors and these.
+std::vector<Move> plan_moves(const FleetView& fleet, std::span<const Excess> excesses,
+                             std::span<const size_t> own_copies, std::mt19937_64& random);
 
 // A repair is stuck if the only room is in its surviving copy's domain. These moves take other extents'
 // copies there, which makes room elsewhere. There are none unless just one domain has room.
-std::vector<Move> moves_to_make_way(const FleetView& fleet, std::span<const size_t> own_copies,
-                                    std::mt19937_64& random);
+std::vector<Move> moves_to_make_way(const FleetView& fleet, std::span<const size_t> own_copies);
 
 }  // namespace farfence::host

@@ -2,24 +2,49 @@
 
 #include <algorithm>
 
+#include "host/fleet/group_moves.h"
+
 namespace farfence::host {
 
 Instant Balancer::tick(Instant now) {
   if (now < next_round_) return next_round_;
   next_round_ = now + kBalanceRound;
   moves_.clear();
+  std::erase_if(state_.groups, [](const std::weak_ptr<Group>& group) { return group.expired(); });
   if (!state_.watching) return next_round_;
   if (!repairs_.idle()) return next_round_;  // The last round's moves are among them.
-  std::vector<size_t> own_copies(state_.view.size());
-  for (size_t donor = 0; donor < own_copies.size(); ++donor)
-    own_copies[donor] = copies_.count_on(static_cast<DonorIndex>(donor));
-  if (some_host_repairs()) moves_ = moves_to_make_way(state_.view, own_copies, state_.random);
-  if (moves_.empty()) moves_ = plan_moves(state_.view, own_copies, state_.random);
+  moves_ = plan(now);
+  std::ranges::shuffle(moves_, state_.random);
+  moves_.resize(std::min(moves_.size(), kMovesPerRound));
   if (!moves_.empty()) {
     ++round_;
     ++state_.revision;
   }
   return next_round_;
+}
+
+std::vector<Move> Balancer::plan(Instant now) {
+  const FleetView& fleet = state_.view;
+  std::vector<size_t> own_copies(fleet.size());
+  for (size_t donor = 0; donor < own_copies.size(); ++donor)
+    own_copies[donor] = copies_.count_on(static_cast<DonorIndex>(donor));
+  std::vector<Move> moves;
+  if (some_host_repairs()) moves = moves_to_make_way(fleet, own_copies);
+  if (!moves.empty() || repair_comes_first(fleet, own_copies)) return moves;
+
+  std::vector<Excess> excesses = excesses_in(fleet);
+  if (state_.keeps_groups_together()) {
+    std::vector<SharedGroup> movable;
+    for (const std::weak_ptr<Group>& known : state_.groups) {
+      if (SharedGroup group = known.lock(); group && now >= group->still_until)
+        movable.push_back(std::move(group));
+    }
+    GroupMoves groups(fleet, std::move(movable), state_.random);
+    excesses = groups.relieve(std::move(excesses));
+    moves = groups.gather();
+  }
+  std::ranges::move(plan_moves(fleet, excesses, own_copies, state_.random), std::back_inserter(moves));
+  return moves;
 }
 
 bool Balancer::some_host_repairs() const {
@@ -34,9 +59,10 @@ std::vector<Move> Balancer::moves() const {
   return moves_;
 }
 
-bool Balancer::claim_move(DonorIndex from) {
+bool Balancer::claim_move(const Move& wanted) {
   const std::lock_guard lock(state_.mutex);
-  const auto move = std::ranges::find(moves_, from, &Move::from);
+  const auto move = std::ranges::find_if(
+      moves_, [&](const Move& offer) { return offer.from == wanted.from && offer.group == wanted.group; });
   if (move == moves_.end()) return false;
   moves_.erase(move);
   return true;

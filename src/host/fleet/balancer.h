@@ -15,12 +15,13 @@ class Balancer {
   // Rises, with the fleet's revision, when there are new moves. Those not claimed within the round lapse.
   [[nodiscard]] uint64_t round() const { return round_; }
   [[nodiscard]] std::vector<Move> moves() const;
-  [[nodiscard]] bool claim_move(DonorIndex from);
+  [[nodiscard]] bool claim_move(const Move& wanted);
 
   // Under the fleet's lock. Returns when to call again.
   Instant tick(Instant now);
 
  private:
+  std::vector<Move> plan(Instant now);
   [[nodiscard]] bool some_host_repairs() const;
 
   FleetState& state_;

@@ -5,6 +5,7 @@
 #include "host/fleet/balancer.h"
 #include "host/fleet/discovery.h"
 #include "host/fleet/placer.h"
+#include "host/fleet/process_groups.h"
 
 namespace farfence::host {
 
@@ -31,6 +32,8 @@ class Fleet {
   Placer placer{state_, watch, copies};
   Balancer balancer{state_, copies, repairs};
   Discovery discovery{state_, watch, copies, room};
+
+  [[nodiscard]] ProcessGroups groups_for(const PartitionRecord& process) { return {state_, process}; }
 
   // Where operators can ask this host. Donors pass it on.
   void set_own_address(Address address);

@@ -7,6 +7,10 @@ namespace farfence::host {
 FleetState::FleetState(HostRecord& host_record, FleetOptions fleet_options)
     : record(host_record), options(std::move(fleet_options)) {}
 
+bool FleetState::keeps_groups_together() const {
+  return view.size() - std::ranges::count(view, Health::gone, &DonorView::health) > options.scatters_up_to;
+}
+
 void FleetState::update(DonorIndex donor, const DonorView& changed) {
   if (changed == view[donor]) return;
   if (changed.health != view[donor].health && record.donors[donor].identity != 0) {

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "host/fleet/donor_view.h"
+#include "host/fleet/group.h"
 #include "host/link/outgoing.h"
 #include "host/state/records.h"
 
@@ -17,6 +18,11 @@ struct FleetOptions {
   std::vector<Address> seeds;
   std::vector<Address> remembered;  // Donors of an earlier daemon's. They are called if no other is up.
   uint64_t random_seed = 0;
+  // A fleet of no more donors keeps no groups together. Scattering loads donors more evenly and halves the
+  // time of a repair, but any two deaths then hit most processes. Raise it if that is the lesser evil:
+  // journal/groups.md.
+  size_t scatters_up_to = wire::kMostDonorsToScatterOver;
+  size_t group_extents = (size_t{16} << 30) / kExtentBytes;  // Models of a fleet scale it down.
   bool restoring = false;  // Partitions are still to be restored after the first tick.
   // How long the machine has been suspended in all, which the instants that the fleet is told leave out.
   std::function<Duration()> time_asleep = [] { return Duration::zero(); };
@@ -46,6 +52,7 @@ struct FleetState {
 
   void wake() const { options.wake(); }
   [[nodiscard]] std::string_view name_of(DonorIndex donor) const { return record.donors[donor].name.view(); }
+  [[nodiscard]] bool keeps_groups_together() const;
   void update(DonorIndex donor, const DonorView& changed);
 
   HostRecord& record;
@@ -59,6 +66,7 @@ struct FleetState {
   mutable std::mutex mutex;  // For the rest, and for the parts' own state.
   FleetView view = FleetView(record.donor_count);
   std::vector<LastWord> words = std::vector<LastWord>(record.donor_count);
+  std::vector<std::weak_ptr<Group>> groups;  // Oldest first. Their processes own them.
   std::mt19937_64 random{options.random_seed};
   uint64_t last_request = options.incarnation << 32;  // Its id.
   uint64_t last_upheaval = 0;  // The last request before a donor was found to have lost something.

@@ -506,7 +506,7 @@ TEST_F(FleetTest, AMoveOfAnExtentThatIsQueuedForRepairCountsOnce) {
   repairs_run_ = false;
   donors_[0].committed = 2 * kExtents;
   ASSERT_TRUE(run_until([&] { return !fleet_.balancer.moves().empty(); }, 10s));
-  while (fleet_.balancer.moves().size() > 4) ASSERT_TRUE(fleet_.balancer.claim_move(0));
+  while (fleet_.balancer.moves().size() > 4) ASSERT_TRUE(fleet_.balancer.claim_move({.from = 0}));
 
   for (Extent extent = 0; extent < kExtents; ++extent) replicas_.record.extents[extent].written = true;
   for (Extent extent = 0; extent <= 8; ++extent)  // As many as may be repaired at once.
@@ -546,7 +546,7 @@ TEST(Balance, ALateDonorStartsNoMoveAmongTheOthers) {
   fleet[3].late = true;
   std::mt19937_64 random;
   for (int round = 0; round < 20; ++round)
-    EXPECT_EQ(std::ranges::count(plan_moves(fleet, copies, random), 0, &Move::from), 0);
+    EXPECT_EQ(std::ranges::count(plan_moves(fleet, excesses_in(fleet), copies, random), 0, &Move::from), 0);
 }
 
 // Two donors alone could be filled. With a third, those two must be able to stand in for each other.

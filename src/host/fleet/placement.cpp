@@ -9,6 +9,10 @@ namespace {
 // All hosts see the same stale loads. If slight differences counted, they would all crowd the same donors.
 constexpr double kClearlyEmptier = 0.96;
 
+uint32_t open_room(const DonorView& donor, Ceiling ceiling) {
+  return donor.up() && !donor.draining ? room_on(donor, ceiling) : 0;
+}
+
 }  // namespace
 
 FleetTable table_of(const FleetView& fleet) {
@@ -26,6 +30,29 @@ FleetTable table_of(const FleetView& fleet) {
   return table;
 }
 
+double share_of_room(const FleetView& fleet, Ceiling ceiling, uint32_t domain) {
+  double own = 0;
+  double total = 0;
+  for (const DonorView& donor : fleet) {
+    const double room = open_room(donor, ceiling);
+    total += room;
+    if (donor.domain == domain) own += room;
+  }
+  return own == 0 ? 0 : own / total;
+}
+
+// By Boyer and Moore's vote, since this is asked for every new extent.
+std::optional<uint32_t> domain_with_most_room(const FleetView& fleet, Ceiling ceiling) {
+  uint32_t leader = 0;
+  int64_t lead = 0;
+  for (const DonorView& donor : fleet) {
+    const int64_t room = open_room(donor, ceiling);
+    lead += donor.domain == leader ? room : -room;
+    if (lead < 0) std::tie(leader, lead) = std::pair(donor.domain, -lead);
+  }
+  return share_of_room(fleet, ceiling, leader) > 0.5 ? std::optional(leader) : std::nullopt;
+}
+
 tl::expected<DonorIndex, channel::Refusal> place(const FleetView& fleet, const PlacementRequest& request,
                                                  std::mt19937_64& random) {
   std::vector<DonorIndex> candidates;
@@ -34,6 +61,7 @@ tl::expected<DonorIndex, channel::Refusal> place(const FleetView& fleet, const P
     const DonorView& donor = fleet[index];
     if (!donor.up() || donor.draining || donor.domain == request.other_domain) continue;
     if (std::ranges::count(request.holders, index) != 0) continue;
+    if (!request.only.empty() && std::ranges::count(request.only, index) == 0) continue;
     reachable = true;
     if (has_room(donor, request.ceiling)) candidates.push_back(static_cast<DonorIndex>(index));
   }
@@ -44,6 +72,16 @@ tl::expected<DonorIndex, channel::Refusal> place(const FleetView& fleet, const P
   if (!std::ranges::all_of(candidates, avoided)) std::erase_if(candidates, avoided);
   if (candidates.empty()) {
     return tl::unexpected(reachable ? channel::Refusal::capacity : channel::Refusal::replicas);
+  }
+  if (request.preferred) {
+    // Groups fill donors unevenly, and must not leave room that has no partner. A repair is in too great a
+    // hurry.
+    const bool minds_room = request.other_domain && request.ceiling.millionths < wire::kFullCeiling;
+    const auto roomiest = minds_room ? domain_with_most_room(fleet, request.ceiling) : std::nullopt;
+    const auto elsewhere = [&](DonorIndex donor) { return fleet[donor].domain != roomiest; };
+    if (!std::ranges::all_of(candidates, elsewhere)) std::erase_if(candidates, elsewhere);
+    const auto best = std::ranges::find_first_of(*request.preferred, candidates);
+    if (best != request.preferred->end()) return *best;
   }
   std::swap(candidates.front(), candidates[random() % candidates.size()]);
   if (candidates.size() == 1) return candidates.front();

@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "channel/channel.h"
 #include "host/fleet/donor_view.h"
+#include "host/fleet/group.h"
 #include "host/state/records.h"
 #include "members/room.h"
 
@@ -26,15 +27,23 @@ namespace farfence::host {
   return room_on(donor, ceiling) != 0;
 }
 
+// Of all the room on donors that take copies.
+[[nodiscard]] double share_of_room(const FleetView& fleet, Ceiling ceiling, uint32_t domain);
+// The one with over half, if any. Its room is wasted unless every further extent has a copy there.
+[[nodiscard]] std::optional<uint32_t> domain_with_most_room(const FleetView& fleet, Ceiling ceiling);
+
 struct PlacementRequest {
   Ceiling ceiling;
   std::span<const DonorIndex> holders;   // Never chosen.
   std::optional<uint32_t> other_domain;  // Of the copy that the new one is to pair with.
   std::span<const DonorIndex> cut_off;   // From that copy's donor, lately. They are the very last resort.
   bool sound_only = false;               // Otherwise an ailing donor is the last resort.
+  std::span<const DonorIndex> only;      // If there are any, no other will do.
+  std::optional<DonorList> preferred;    // If the extent is kept with a group: its donors, the best first.
 };
 
-// A donor drawn at random, which scatters each donor's partners; or a second one, if that is clearly emptier.
+// Failing a preferred one: a donor drawn at random, which scatters each donor's partners; or a second one, if
+// that is clearly emptier.
 tl::expected<DonorIndex, channel::Refusal> place(const FleetView& fleet, const PlacementRequest& request,
                                                  std::mt19937_64& random);
 

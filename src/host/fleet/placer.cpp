@@ -11,8 +11,10 @@ constexpr Duration kCutLasts = 30s;
 
 }  // namespace
 
-tl::expected<CopyRef, channel::Refusal> Placer::place_copy(const PlacementRequest& request, Instant now) {
+tl::expected<CopyRef, channel::Refusal> Placer::place_copy(PlacementRequest request, const Group& group,
+                                                           Instant now) {
   const std::lock_guard lock(state_.mutex);
+  if (state_.keeps_groups_together()) request.preferred = group.preferred();
   return place(state_.view, request, state_.random).map([&](DonorIndex donor) {
     Pulse& pulse = watch_.pulse_of(donor);
     if (now - pulse.confirmed_at() > kLoadGoesStale && pulse.due() > now) {
@@ -21,6 +23,11 @@ tl::expected<CopyRef, channel::Refusal> Placer::place_copy(const PlacementReques
     }
     return copies_.register_copy(donor);
   });
+}
+
+std::optional<DonorList> Placer::preferred_by(const Group& group) const {
+  const std::lock_guard lock(state_.mutex);
+  return state_.keeps_groups_together() ? std::optional(group.preferred()) : std::nullopt;
 }
 
 void Placer::note_full(DonorIndex donor, Ceiling ceiling) {

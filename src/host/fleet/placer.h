@@ -13,7 +13,10 @@ class Placer {
   Placer(FleetState& state, DonorWatch& watch, HostCopies& copies)
       : state_(state), watch_(watch), copies_(copies) {}
 
-  tl::expected<CopyRef, channel::Refusal> place_copy(const PlacementRequest& request, Instant now);
+  tl::expected<CopyRef, channel::Refusal> place_copy(PlacementRequest request, const Group& group,
+                                                     Instant now);
+  // See PlacementRequest::preferred.
+  [[nodiscard]] std::optional<DonorList> preferred_by(const Group& group) const;
   void note_full(DonorIndex donor, Ceiling ceiling);
   // A donor that cannot fill its copies stays empty, so its load alone would make it the first choice.
   void note_cut(DonorIndex source, DonorIndex target, Instant now);

@@ -208,6 +208,7 @@ void Partition::maintain(Lane& lane, Instant now) {
 
   read_log();
   context_.map.refresh();
+  context_.map.groups().note_misses(context_.misses, now);
   const bool settled = eviction_.settle(now);
   const Instant review_fork_at = review_fork(now);
   if (faults_.starved_since() == kNever) prefetch_.resume();
@@ -428,6 +429,7 @@ PartitionReport Partition::report() {
                          .reads_blocked = loader_.blocked(),
                          .pages_in_doubt = repair_.in_doubt()};
   report.committed_extents = map.totals().committed;
+  report.extents_by_donors = map.totals().by_donors;
   const auto add_risks = [&](const ExtentTotals& totals) {
     report.single_copy_extents += totals.single_copy;
     report.unchecked_extents += totals.unchecked;

@@ -1,6 +1,7 @@
 #include "host/replicas/clone_room.h"
 
 #include <algorithm>
+#include <map>
 
 #include "host/replicas/commitment.h"
 
@@ -10,6 +11,8 @@ namespace {
 using channel::Refusal;
 
 constexpr size_t kMovesAtOnce = 16;
+// Gathering the copies again would take the room away, from this fork and from the next.
+constexpr Duration kTimeApart = 1h;
 
 }  // namespace
 
@@ -34,6 +37,7 @@ std::optional<Refusal> CloneRoom::step(Instant now) {
   if (now < asked_at_ || (!fleet_.hear_afresh(asked_at_, awaited_, now) && patient)) return std::nullopt;
   if (stage_ == Stage::freeing) return Refusal::none;
   if (plan()) {
+    map_.groups().keep_still_until(now + kTimeApart);
     enter(Stage::moving, now);
     return std::nullopt;
   }
@@ -68,13 +72,21 @@ bool CloneRoom::plan() {
 
   // One copy of each extent, then the other, so that an extent's two moves are far apart.
   planned_.clear();
+  std::map<const Group*, std::optional<DonorList>> preferences;
   for (const size_t side : {0, 1}) {
     for (auto& [extent, pair] : holders) {
       if (!overfull(pair[side])) continue;
-      const auto to =
-          place(fleet, {.ceiling = ceiling_, .holders = pair, .other_domain = fleet[pair[1 - side]].domain},
-                random);
+      const Group& group = map_.groups().of(extent);
+      if (!preferences.contains(&group)) preferences[&group] = fleet_.placer.preferred_by(group);
+      std::optional<DonorList>& preferred = preferences[&group];
+      const auto to = place(fleet,
+                            {.ceiling = ceiling_,
+                             .holders = pair,
+                             .other_domain = fleet[pair[1 - side]].domain,
+                             .preferred = preferred},
+                            random);
       if (!to) continue;
+      if (preferred && std::ranges::count(*preferred, *to) == 0) preferred->push_back(*to);
       planned_.push_back({.extent = extent, .from = pair[side], .to = *to});
       fleet[std::exchange(pair[side], *to)].committed_extents -= 2;
       fleet[*to].committed_extents += 2;

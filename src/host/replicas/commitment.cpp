@@ -87,6 +87,7 @@ void Commitment::note_comings_and_goings(Instant now) {
 std::optional<Refusal> Commitment::place_missing(Budget& budget, Instant now) {
   const Ceiling ceiling = fleet_.room.ceiling(claim_);
   const bool first_placing = opened_ != extents_.size();
+  if (opened_ == 0) map_.groups().expect(extents_.size());
   if (passed_ == 0) all_granted_ = true;
   for (; passed_ != extents_.size(); ++passed_) {
     if (!budget.spend()) return std::nullopt;

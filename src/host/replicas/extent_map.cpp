@@ -23,6 +23,9 @@ bool same_but_for_load(DonorView one, const DonorView& other) {
   return one == other;
 }
 
+// Decides between copies that are equally good to read, so that a group's two donors share its reads.
+uint16_t lot_of(Extent extent, DonorIndex donor) { return scramble(uint64_t{extent} << 16 | donor); }
+
 }  // namespace
 
 ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), fleet_(fleet) {
@@ -52,6 +55,7 @@ ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), f
     }
     note_change(extent);
   }
+  groups_.restore(open_);
   if (!open_.empty()) fleet.copies.enrol(first_ticket());
 }
 
@@ -275,6 +279,7 @@ void ExtentMap::close(Extent extent) {
   states()[extent] = {.changed = true};
   for (const Copy& spare : spares(extent)) fleet_.copies.release(spare.ref);
   spares_.erase(extent);
+  groups_.close(extent);
   if (open_.erase(extent) != 0 && open_.empty()) fleet_.copies.withdraw(first_ticket());
 }
 
@@ -332,7 +337,8 @@ Copies ExtentMap::read_order(Extent extent) const {
   std::array<int, kMaxCopies> penalties{};
   for (const Copy& copy : states()[extent].copies) {
     if (!copy.granted) continue;
-    const int penalty = 2 * penalty_for_reading(copy) + int{fleet_.suspected(copy.donor())};
+    const int penalty = (2 * penalty_for_reading(copy) + int{fleet_.suspected(copy.donor())}) << 16 |
+                        lot_of(extent, copy.donor());
     size_t place = order.size();
     for (; place > 0 && penalties[place - 1] > penalty; --place) penalties[place] = penalties[place - 1];
     penalties[place] = penalty;
@@ -351,7 +357,8 @@ void ExtentMap::publish_best(Extent extent) {
   const bool tied = order.size() > 1 && penalty_for_reading(order[1]) == penalty_for_reading(order[0]);
   CopyRef first = order.empty() ? CopyRef{} : order[0].ref;
   CopyRef second = tied ? order[1].ref : first;
-  if (slot_of(extent, second.id) < slot_of(extent, first.id)) std::swap(first, second);  // Suspicion passes.
+  if (lot_of(extent, second.donor) < lot_of(extent, first.donor))
+    std::swap(first, second);  // Suspicion passes.
   std::atomic_ref(states()[extent].best[0]).store(first, std::memory_order_relaxed);
   std::atomic_ref(states()[extent].best[1]).store(second, std::memory_order_relaxed);
 }
@@ -372,6 +379,7 @@ void ExtentMap::enter(Extent extent, const Copy& copy) {
   const size_t slot = slot_of(extent, 0);
   record_.extents[extent].copies.at(slot) = copy.ref;
   states()[extent].copies[slot] = copy;
+  groups_.count_copy(extent, copy.donor(), +1);
   states()[extent].setbacks[slot] = copy.granted ? ++last_setback_ : 0;  // A spare may have been here before.
 }
 
@@ -384,6 +392,7 @@ CopyRef ExtentMap::vacate(Extent extent, wire::CopyId id) {
   const size_t slot = slot_of(extent, id);
   const CopyRef copy = record_.extents[extent].copies.at(slot).exchange({});
   states()[extent].copies[slot] = {};
+  groups_.count_copy(extent, copy.donor, -1);
   unread_.erase({extent, id});
   rely_on_all(extent);
   note_change(extent);
@@ -541,6 +550,7 @@ ExtentTotals ExtentMap::totals() const {
 ExtentMap::Exposure ExtentMap::exposure_of(Extent extent) const {
   Exposure exposure{.committed = committed(extent), .single = committed(extent) && !safe(extent)};
   exposure.unchecked = exposure.committed && std::ranges::any_of(copies_up(extent), &Copy::unchecked);
+  if (exposure.committed) exposure.donors = donors_of(extent);
   if (!exposure.single) return exposure;
   exposure.sourceless = std::ranges::none_of(copies_up(extent), &Copy::complete);
   const Copies held = copies(extent);
@@ -554,7 +564,21 @@ ExtentMap::Exposure ExtentMap::exposure_of(Extent extent) const {
   return exposure;
 }
 
+// Those with a complete copy, or all holders until one is known to have that.
+DonorSet ExtentMap::donors_of(Extent extent) const {
+  const auto& copies = states()[extent].copies;
+  const bool any_complete = std::ranges::any_of(copies, &Copy::complete);
+  DonorSet donors;
+  std::ranges::transform(copies, donors.begin(), [&](const Copy& copy) {
+    return copy.granted && copy.complete == any_complete ? copy.donor() : DonorIndex{kMaxDonors};
+  });
+  std::ranges::sort(donors);
+  return donors;
+}
+
 void ExtentMap::count(const Exposure& exposure, int sign) {
+  if (exposure.committed && (totals_.by_donors[exposure.donors] += sign) == 0)
+    totals_.by_donors.erase(exposure.donors);
   totals_.committed += exposure.committed ? sign : 0;
   totals_.single_copy += exposure.single ? sign : 0;
   totals_.sourceless += exposure.sourceless ? sign : 0;

@@ -40,12 +40,16 @@ struct Copy {
 using Copies = absl::InlinedVector<Copy, kMaxCopies>;
 using CopyOfExtent = std::pair<Extent, wire::CopyId>;
 
+// The donors that an extent would be lost with, in order. Unused places hold kMaxDonors.
+using DonorSet = std::array<DonorIndex, kMaxCopies>;
+
 struct ExtentTotals {
   uint64_t committed = 0;
   uint64_t single_copy = 0;  // Committed, and not safe.
   uint64_t sourceless = 0;   // Those of them with no complete copy up. Any absent donor may have a stray.
   uint64_t unchecked = 0;    // With such a copy on a donor that is up.
   std::map<DonorIndex, uint64_t> sole_copies;  // Those that are known to depend on this donor.
+  std::map<DonorSet, uint64_t> by_donors;
 };
 
 // Where one partition's extents are, judged against its own snapshot of the fleet.
@@ -72,6 +76,8 @@ class ExtentMap {
   [[nodiscard]] uint64_t revision() const { return revision_; }
   // Whether a reply is from the generation of the donor that this map knows. If not, it proves nothing.
   [[nodiscard]] bool is_current(DonorIndex donor, const wire::Header& reply) const;
+
+  ProcessGroups& groups() { return groups_; }
 
   // Fixed while any extent is open.
   [[nodiscard]] uint64_t first_ticket() const { return record_.first_ticket(); }
@@ -164,6 +170,7 @@ class ExtentMap {
     bool unchecked;
     uint8_t sole_count;
     std::array<DonorIndex, kMaxCopies> sole;
+    DonorSet donors;
   };
   struct State {
     std::array<Copy, kMaxCopies> copies;
@@ -191,6 +198,7 @@ class ExtentMap {
   [[nodiscard]] int penalty_for_reading(const Copy& copy) const;
   void publish_best(Extent extent);
   [[nodiscard]] Exposure exposure_of(Extent extent) const;
+  [[nodiscard]] DonorSet donors_of(Extent extent) const;
   void count(const Exposure& exposure, int sign);
   [[nodiscard]] bool may_have_lost_pages(Extent extent, const DonorView& was, const DonorView& is) const;
   [[nodiscard]] bool may_share_pages(Extent extent, uint64_t ticket) const;
@@ -204,6 +212,7 @@ class ExtentMap {
 
   PartitionRecord& record_;
   Fleet& fleet_;
+  ProcessGroups groups_ = fleet_.groups_for(record_);
   Mapping states_ = Mapping::zeroed(sizeof(State) * kArenaExtents);
   absl::btree_set<Extent> open_;
   std::deque<Extent> changed_;  // An entry is stale if its extent's flag is clear.

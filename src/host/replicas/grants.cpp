@@ -10,6 +10,10 @@ channel::Refusal Grants::add_spare_copy(Extent extent, const Copy& partner, Ceil
   return place(extent, &partner, {.ceiling = ceiling, .sound_only = true}, now);
 }
 
+channel::Refusal Grants::add_moved_copy(Extent extent, const Copy& partner, const Move& move, Instant now) {
+  return place(extent, &partner, {.ceiling = move.ceiling, .sound_only = true, .only = move.to}, now);
+}
+
 channel::Refusal Grants::place(Extent extent, const Copy* partner, PlacementRequest request, Instant now) {
   absl::InlinedVector<DonorIndex, kMaxCopies> holders;
   for (const Copy& copy : map_.copies(extent)) holders.push_back(copy.donor());
@@ -19,7 +23,7 @@ channel::Refusal Grants::place(Extent extent, const Copy* partner, PlacementRequ
     request.other_domain = map_.view()[partner->donor()].domain;
     request.cut_off = cut_off = fleet_.placer.cut_off_from(partner->donor(), now);
   }
-  const auto placed = fleet_.placer.place_copy(request, now);
+  const auto placed = fleet_.placer.place_copy(request, map_.groups().of(extent), now);
   if (!placed) return placed.error();
   map_.make_way(extent, partner);
   ask(extent, *placed, request.ceiling);

@@ -17,6 +17,7 @@ class Grants {
   channel::Refusal add_copy(Extent extent, const Copy* partner, Ceiling ceiling, Instant now);
   // The same for an extent that can do without it, so only on a sound donor.
   channel::Refusal add_spare_copy(Extent extent, const Copy& partner, Ceiling ceiling, Instant now);
+  channel::Refusal add_moved_copy(Extent extent, const Copy& partner, const Move& move, Instant now);
   void add_copy_on(Extent extent, DonorIndex donor, Ceiling ceiling);
   // Adds a copy that starts as a snapshot of another process's copy, on the same donor.
   void add_clone(Extent extent, const Copy& original, Ceiling ceiling);

@@ -168,6 +168,7 @@ void Repair::add_copies(Extent extent, Instant now) {
 
 void Repair::start_moves(Instant now) {
   std::vector<Move> moves = fleet_.balancer.moves();
+  std::erase_if(moves, [&](const Move& move) { return move.group && !map_.groups().has(*move.group); });
   const auto& extents = map_.open_extents();
   for (size_t left = std::min(extents.size(), kExtentsConsidered); left != 0 && !moves.empty(); --left) {
     last_considered_ = next_in_ring(extents, last_considered_);
@@ -182,15 +183,15 @@ void Repair::start_move(Extent extent, std::vector<Move>& moves, Instant now) {
   const auto domain_of = [&](const Copy& copy) { return map_.view()[copy.donor()].domain; };
   const auto move = std::ranges::find_if(moves, [&](const Move& offer) {
     return std::ranges::count(copies, offer.from, &Copy::donor) != 0 &&
-           std::ranges::count(copies, offer.only_room, domain_of) == 0;
+           std::ranges::count(copies, offer.only_room, domain_of) == 0 &&
+           (!offer.group || offer.group.get() == &map_.groups().of(extent));
   });
   if (move == moves.end() || !map_.committed(extent) || !map_.safe(extent) || jobs_.contains(extent)) return;
-  const DonorIndex from = move->from;
-  const Ceiling ceiling = move->ceiling;
+  const Move taken = *move;
   moves.erase(move);
-  const size_t leaving = copies[0].donor() == from ? 0 : 1;
-  if (fleet_.balancer.claim_move(from) &&
-      grants_.add_spare_copy(extent, copies[1 - leaving], ceiling, now) == Refusal::none) {
+  const size_t leaving = copies[0].donor() == taken.from ? 0 : 1;
+  if (fleet_.balancer.claim_move(taken) &&
+      grants_.add_moved_copy(extent, copies[1 - leaving], taken, now) == Refusal::none) {
     queued_.erase(extent);  // Or its job would be counted twice.
     jobs_[extent] = {.counted = fleet_.repairs.begin()};
     map_.set_leaving(extent, copies[leaving].id());

@@ -23,6 +23,9 @@ class DonorNode final : private Task, private Socket, private donor::Responder {
     wake();
   }
 
+  [[nodiscard]] std::string_view name() const { return donor_.config().name.view(); }
+  void forget(const DonorNode& dead) { donor_.forget_donor(dead.node.address()); }
+
   using Socket::node;
   donor::Store store;
 

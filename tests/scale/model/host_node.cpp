@@ -8,6 +8,12 @@ namespace {
 
 constexpr uint64_t kTicket = 1;
 
+host::FleetOptions for_host(Task& host, host::FleetOptions options) {
+  options.incarnation = kIncarnation;
+  options.wake = [&host] { host.wake(); };
+  return options;
+}
+
 }  // namespace
 
 Process::Process(HostNode& host, uint32_t extents)
@@ -24,6 +30,8 @@ Process::Process(HostNode& host, uint32_t extents)
 Instant Process::step(Instant now) {
   map().refresh();
   if (!ready_) commit(now);
+  misses_ += misses_per_second * to_seconds(now - std::exchange(stepped_at_, now));
+  map().groups().note_misses(std::llround(misses_), now);
   Instant due = repair_.run(outgoing_, now);
   // The model's pages have no seals, so reading them back costs it nothing.
   while (const auto wanted = map().take_read_back()) {
@@ -66,13 +74,10 @@ void Process::relied_on(Extent /*extent*/, host::ExtentVersions& versions) const
 
 void Process::lose(Page /*page*/, wire::Version /*version*/) { throw std::runtime_error("a page was lost"); }
 
-HostNode::HostNode(Network& its_network, Address seed, uint64_t random_seed, bool paced)
+HostNode::HostNode(Network& its_network, host::FleetOptions options, bool paced)
     : Task(its_network.timeline),
       Socket(its_network, its_network.add_node()),
-      fleet(*record_.as<host::HostRecord>(), {.incarnation = kIncarnation,
-                                              .seeds = {seed},
-                                              .random_seed = random_seed,
-                                              .wake = [this] { wake(); }}),
+      fleet(*record_.as<host::HostRecord>(), for_host(*this, std::move(options))),
       link(0) {
   if (paced) node.gauge.report_to([this](double rate) { link.set_rate(rate); });
 }

@@ -23,6 +23,8 @@ class Process final : public Task, private Socket, private host::StoredPages {
   [[nodiscard]] bool ready() const { return ready_; }
   host::ExtentMap& map() { return replicas_.map; }
 
+  double misses_per_second = 0;  // They are only counted, and not sent.
+
  private:
   Instant step(Instant now) override;
   void commit(Instant now);
@@ -33,6 +35,8 @@ class Process final : public Task, private Socket, private host::StoredPages {
   host::Fleet& fleet_;
   uint32_t extents_;
   bool ready_ = false;
+  double misses_ = 0;
+  Instant stepped_at_{};
   host::Replicas replicas_;
   host::Repair repair_;
   std::optional<host::Commitment> commitment_;
@@ -43,7 +47,7 @@ class HostNode final : public Task, public Socket {
   Mapping record_ = Mapping::zeroed(sizeof(host::HostRecord));
 
  public:
-  HostNode(Network& its_network, Address seed, uint64_t random_seed, bool paced);
+  HostNode(Network& its_network, host::FleetOptions options, bool paced);
 
   host::Fleet fleet;
   host::LinkScheduler link;

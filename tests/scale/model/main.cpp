@@ -7,7 +7,7 @@
 #include <random>
 
 #include "base/units.h"
-#include "model/world.h"
+#include "model/layout.h"
 
 namespace farfence::scale {
 namespace {
@@ -99,8 +99,68 @@ Duration settle(World& world) {
   return steady.worst_p99;
 }
 
+Json describe_layout(World& world) {
+  const Layout layout = layout_of(world);
+  return {{"hit_percent", rounded(100 * layout.hit)},
+          {"worst_hit_percent", rounded(100 * layout.worst_hit)},
+          {"largest_hit_percent", rounded(100 * layout.largest_hit)},
+          {"busiest", rounded(layout.busiest_donor)},
+          {"emptiest", rounded(world.loads().front())},
+          {"fullest", rounded(world.loads().back())}};
+}
+
+// Until no copy has been made for ten seconds.
+std::function<bool()> until_quiet(const World& world) {
+  return [&world, copies = world.copies_made(), quiet_steps = 0]() mutable {
+    quiet_steps = std::exchange(copies, world.copies_made()) == copies ? quiet_steps + 1 : 0;
+    return quiet_steps > 10 * kStepsPerSecond;
+  };
+}
+
+// Of every four donors that it picks, three die and are replaced, and one is drained and comes back. No
+// process ever ends, so nothing but the balancer brings one together. There is no paging, and copying takes
+// no time.
+Json age(const WorldOptions& options, unsigned changes, Duration limit) {
+  World world(options);
+  Dice dice(options.seed, 2);
+  const auto run_until = [&](const std::function<bool()>& done) {
+    for (Duration elapsed{}; !done(); elapsed += kStep) {
+      if (elapsed > limit) throw std::runtime_error("a change did not end in time");
+      world.run_for(kStep);
+    }
+  };
+  skew_misses(world, options.seed);
+  print(describe_layout(world));
+  run_until(until_quiet(world));
+  for (unsigned change = 0; change < changes;) {
+    DonorNode& donor = world.donors[1 + dice.below(world.donors.size() - 1)];  // The first is the seed.
+    if (donor.node.dead) continue;
+    print(describe_layout(world));
+    if (++change % 4 == 0) {
+      donor.store.set_draining(true);
+      run_until([&] { return donor.store.committed_extents() == 0; });
+      donor.store.set_draining(false);
+    } else {
+      world.kill(donor);
+      run_until([&] { return world.repaired(); });
+      world.run_for(host::DonorWatch::kRestWithout + 1s);
+      world.forget(donor);
+      world.add_donor();
+    }
+    run_until(until_quiet(world));
+  }
+  Json outcome = describe_layout(world);
+  outcome.update({{"seed", options.seed},
+                  {"copied_bytes", world.copies_made() * kExtentBytes},
+                  {"single_copy_bytes", world.extents_short_of_copies() * kExtentBytes}});
+  return outcome;
+}
+
 Json run(const std::string& change, const WorldOptions& options, Duration limit) {
   World world(options);
+  // Processes that start together leave the donors uneven. Those moves are not the newcomer's.
+  for (const auto quiet = until_quiet(world); change == "join" && !quiet();) world.run_for(kStep);
+  world.grant_empty_copies();
   const Duration steady_p99 = settle(world);
   const uint64_t copies_before = world.copies_made();
   std::function<bool()> done;
@@ -109,25 +169,23 @@ Json run(const std::string& change, const WorldOptions& options, Duration limit)
     done = [&] { return world.repaired(); };
   } else {
     world.add_donor().store.grant_empty_copies();
-    done = [&, copies = copies_before, quiet_steps = 0]() mutable {
-      quiet_steps = std::exchange(copies, world.copies_made()) == copies ? quiet_steps + 1 : 0;
-      return quiet_steps > 10 * kStepsPerSecond;
-    };
+    done = until_quiet(world);
   }
   Observer observer(world);
   const bool finished = observer.run_until(done, limit);
-  return {{"seed", options.seed},
-          {"finished", finished},
-          {"seconds", to_seconds(observer.elapsed)},
-          {"steady_p99_us", micros(steady_p99)},
-          {"p99_us", micros(observer.faults.quantile(0.99))},
-          {"worst_second_p99_us", micros(observer.worst_p99)},
-          {"longest_fault_us", micros(observer.faults.longest())},
-          {"longest_write_us", micros(observer.longest_write)},
-          {"copied_bytes", (world.copies_made() - copies_before) * kExtentBytes},
-          {"single_copy_bytes", world.extents_short_of_copies() * kExtentBytes},
-          {"emptiest", rounded(world.loads().front())},
-          {"fullest", rounded(world.loads().back())}};
+  Json outcome{{"seed", options.seed},
+               {"finished", finished},
+               {"seconds", to_seconds(observer.elapsed)},
+               {"steady_p99_us", micros(steady_p99)},
+               {"p99_us", micros(observer.faults.quantile(0.99))},
+               {"worst_second_p99_us", micros(observer.worst_p99)},
+               {"longest_fault_us", micros(observer.faults.longest())},
+               {"longest_write_us", micros(observer.longest_write)},
+               {"copied_before_bytes", copies_before * kExtentBytes},
+               {"copied_bytes", (world.copies_made() - copies_before) * kExtentBytes},
+               {"single_copy_bytes", world.extents_short_of_copies() * kExtentBytes}};
+  outcome.update(describe_layout(world));
+  return outcome;
 }
 
 template <typename T>
@@ -149,10 +207,11 @@ int main(int argc, char** argv) try {
   scale::WorldOptions options{.seed = std::random_device()()};
   std::string change;
   Duration limit = 1h;
+  unsigned changes = 150;
 
-  CLI::App app("A model of a large fleet in which one donor dies, or one joins.");
+  CLI::App app("A model of a large fleet in which one donor dies, or one joins, or many come and go.");
   app.option_defaults()->always_capture_default();
-  app.add_option("change", change)->required()->check(CLI::IsMember({"kill", "join"}));
+  app.add_option("change", change)->required()->check(CLI::IsMember({"kill", "join", "age"}));
   app.add_option("--seed", options.seed);
   app.add_option("--hosts", options.hosts)->check(CLI::Range(1, 20'000));
   app.add_option("--donors", options.donors)->check(CLI::Range(3, 2000));
@@ -160,6 +219,11 @@ int main(int argc, char** argv) try {
   app.add_option("--writing-scans", options.writing_scans, "On each host");
   app.add_option("--reading-scans", options.reading_scans, "On each host");
   app.add_option("--faults", options.faults_per_second, "A second, on each host");
+  app.add_option("--changes", changes, "For age: deaths and drains. These are a year's");
+  app.add_option("--scatter-up-to", options.fleet.scatters_up_to, "As the host's setting");
+  app.add_option("--group-extents", options.fleet.group_extents, "Scale it with --stored")
+      ->check(CLI::Range(1, 8192));
+  app.add_flag("--uneven", options.uneven, "Processes' sizes are log-normal, up to 7.5 groups");
   app.add_flag("!--untold", options.told, "Nodes must find the rate of their links");
   app.add_flag("!--unpaced", options.paced, "No link scheduling and no credit");
   scale::add_quantity(app, "--stored", options.stored_bytes, parse_size, "On each donor [1.5TiB]");
@@ -170,7 +234,7 @@ int main(int argc, char** argv) try {
   CLI11_PARSE(app, argc, argv);
 
   spdlog::set_level(spdlog::level::warn);
-  scale::print(scale::run(change, options, limit));
+  scale::print(change == "age" ? scale::age(options, changes, limit) : scale::run(change, options, limit));
   return 0;
 } catch (const std::exception& error) {
   fmt::print(stderr, "fleet_model: {}\n", error.what());

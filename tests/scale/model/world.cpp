@@ -10,6 +10,20 @@ namespace {
 constexpr Duration kStartUp = 2s;      // Over which hosts start, and then processes.
 constexpr uint64_t kBoundless = 1000;  // A donor that believes its link this much faster paces nobody.
 
+// They add up to about `extents`.
+std::vector<uint32_t> uneven_sizes(uint64_t count, uint64_t extents, double largest, uint64_t seed) {
+  std::mt19937_64 random(seed);
+  std::vector<double> sizes(count);
+  for (double& size : sizes) size = std::lognormal_distribution(0.0, 1.8)(random);
+  for (int round = 0; round < 20; ++round) {
+    const double factor = static_cast<double>(extents) / std::reduce(sizes.begin(), sizes.end());
+    for (double& size : sizes) size = std::clamp(size * factor, 1.0, largest);
+  }
+  std::vector<uint32_t> rounded(count);
+  std::ranges::transform(sizes, rounded.begin(), [](double size) { return std::lround(size); });
+  return rounded;
+}
+
 }  // namespace
 
 World::World(const WorldOptions& options)
@@ -17,12 +31,18 @@ World::World(const WorldOptions& options)
   while (donors.size() < options.donors) add_donor();
   run_for(kStartUp);
   Dice dice(options.seed);
-  while (hosts_.size() < options.hosts) {
-    hosts_.emplace_back(network, donors[0].node.address(), dice.next(), options.paced).wake();
+  while (hosts.size() < options.hosts) {
+    host::FleetOptions fleet = options.fleet;
+    fleet.seeds = {donors[0].node.address()};
+    fleet.random_seed = dice.next();
+    hosts.emplace_back(network, std::move(fleet), options.paced).wake();
     run_for(kStartUp / options.hosts);
   }
   run_for(100ms);
   start_processes();
+}
+
+void World::grant_empty_copies() {
   for (DonorNode& donor : donors) donor.store.grant_empty_copies();
 }
 
@@ -47,19 +67,21 @@ void World::start_processes() {
   if (extents < count || extents > count * kArenaExtents) {
     throw std::runtime_error(fmt::format("{} processes cannot share {} extents", count, extents));
   }
+  const std::vector<uint32_t> uneven =
+      uneven_sizes(count, extents, 7.5 * static_cast<double>(options_.fleet.group_extents), options_.seed);
   for (uint64_t index = 0; index < count; ++index) {
-    HostNode& host = hosts_[index % hosts_.size()];
-    host.processes.emplace_back(host, (extents + index) / count);
+    HostNode& host = hosts[index % hosts.size()];
+    host.processes.emplace_back(host, options_.uneven ? uneven[index] : (extents + index) / count);
     run_for(kStartUp / static_cast<int64_t>(count));
   }
-  for (HostNode& host : hosts_) {
+  for (HostNode& host : hosts) {
     while (!std::ranges::all_of(host.processes, &Process::ready)) run_for(1ms);
   }
 }
 
 void World::start_paging() {
   Dice dice(options_.seed, 1);
-  for (HostNode& host : hosts_) {
+  for (HostNode& host : hosts) {
     for (uint32_t scan = 0; scan < options_.writing_scans + options_.reading_scans; ++scan) {
       const auto direction = scan < options_.writing_scans ? host::Direction::out : host::Direction::in;
       scans_
@@ -74,7 +96,7 @@ void World::start_paging() {
 }
 
 void World::for_each_extent(const std::function<void(const Place&)>& visit) {
-  for (HostNode& host : hosts_) {
+  for (HostNode& host : hosts) {
     for (Process& process : host.processes) {
       for (Extent extent = 0; extent < process.extents(); ++extent) visit({&host, &process, extent});
     }
@@ -103,6 +125,11 @@ bool World::repaired() {
   return harmed_.empty();
 }
 
+void World::forget(const DonorNode& dead) {
+  for (DonorNode& donor : donors) donor.forget(dead);
+  for (HostNode& host : hosts) host.fleet.discovery.forget(dead.name(), dead.node.address());
+}
+
 uint64_t World::extents_short_of_copies() {
   uint64_t count = 0;
   for_each_extent([&](const Place& place) { count += has_two_copies(place) ? 0 : 1; });
@@ -122,7 +149,7 @@ std::vector<double> World::loads() const {
 
 uint64_t World::copies_made() const {
   uint64_t copies = 0;
-  for (const HostNode& host : hosts_) copies += host.fleet.repairs.copies_repaired();
+  for (const HostNode& host : hosts) copies += host.fleet.repairs.copies_repaired();
   return copies;
 }
 

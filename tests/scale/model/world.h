@@ -16,6 +16,8 @@ struct WorldOptions {
   uint64_t stored_bytes = uint64_t{1536} << 30;  // On each donor: three quarters of what it lends.
   // The injected 3 µs, and 6 µs for the sockets and the code at both ends.
   net::LinkInjection link{.latency = 9us, .bits_per_second = 25'000'000'000};
+  bool uneven = false;  // Processes' sizes are log-normal, up to the 7.5 groups that 120 GiB are.
+  host::FleetOptions fleet;
   bool paced = true;
   bool told = true;  // Nodes have their links' rate as a ceiling.
 };
@@ -32,6 +34,10 @@ class World {
   void kill(DonorNode& donor);
   // Whether each of those has two full copies on live donors again, and its host knows so.
   bool repaired();
+  // Once every host calls it down.
+  void forget(const DonorNode& dead);
+  // Until this is called, a new copy is filled in no time.
+  void grant_empty_copies();
 
   // Each of the live donors' loads over their mean, in ascending order.
   [[nodiscard]] std::vector<double> loads() const;
@@ -42,6 +48,7 @@ class World {
   Network network;
   Paging paging;
   std::deque<DonorNode> donors;
+  std::deque<HostNode> hosts;
 
  private:
   struct Place {
@@ -56,7 +63,6 @@ class World {
 
   WorldOptions options_;
   std::map<Address, DonorNode*> donor_at_;
-  std::deque<HostNode> hosts_;
   std::deque<Scan> scans_;
   std::deque<Faults> faults_;
   std::vector<Place> harmed_;

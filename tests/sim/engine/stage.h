@@ -15,7 +15,7 @@ using Tally = std::map<std::string_view, uint64_t>;
 
 // What every part of one run shares. All chance comes from its dice.
 struct Stage {
-  Stage(uint64_t seed, Tally& counts) : dice(seed), tally(counts) {}
+  Stage(uint64_t seed, Tally& counts) : group_extents(seed % 2 * (seed % 7 + 1)), dice(seed), tally(counts) {}
 
   [[nodiscard]] Instant now() const { return schedule.now(); }
   Duration draw(Duration least, Duration most) { return draw_duration(dice, least, most); }
@@ -35,6 +35,8 @@ struct Stage {
     trace("{}: {}", who, situation);
   }
 
+  const size_t
+      group_extents;  // In half the runs it is zero, and hosts scatter, as real ones do over so few donors.
   Dice dice;
   Tally& tally;
   Schedule schedule;

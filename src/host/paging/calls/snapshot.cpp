@@ -162,6 +162,7 @@ bool Snapshot::ask_for_clones(Budget& budget) {
   const std::vector<Extent> extents = walk_on(budget, 1);
   for (const Extent extent : extents) {
     child.map.open(extent);
+    child.map.groups().inherit(extent, context_.map.groups());
     for (const Copy& copy : context_.map.copies(extent)) {
       if (copy.complete && context_.map.view()[copy.donor()].up())
         child.grants.add_clone(extent, copy, ceiling);

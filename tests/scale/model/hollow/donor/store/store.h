@@ -46,6 +46,8 @@ class Store {
     return exists(key) && filling(key) == nullptr;
   }
 
+  void set_draining(bool draining) { draining_ = draining; }
+  [[nodiscard]] bool draining() const { return draining_; }
   [[nodiscard]] uint64_t identity() const { return identity_; }
   [[nodiscard]] uint64_t generation(const CallerId& /*owner*/) const { return identity_; }
   static wire::Losses losses(const CallerId& /*owner*/) { return {}; }
@@ -135,7 +137,7 @@ class Store {
     return {.copy = item.copy, .later = item.wanted};
   }
 
-  // No operator, no upkeep, no restart and no absent host are modelled.
+  // No upkeep, no restart and no absent host are modelled.
   static void forget_foreign_pages(const CallerId& /*owner*/, const wire::Sync& /*sync*/) {}
   static void add_rescue(const wire::Absentee& /*host*/, uint64_t /*ticket*/) {}
   static void note_rescues_listed(const CallerId& /*owner*/) {}
@@ -146,7 +148,6 @@ class Store {
     return {};
   }
   static std::array<wire::Version, kExtentPages> versions(const CopyKey& /*key*/) { return {}; }
-  static bool draining() { return false; }
   static std::vector<OwnerSummary> owners() { return {}; }
   static void forget(const CallerId& /*owner*/) {}
   static void scrub_next() {}
@@ -179,6 +180,7 @@ class Store {
   uint32_t capacity_;
   uint32_t committed_ = 0;
   bool born_full_ = true;
+  bool draining_ = false;
   std::vector<Owner> owners_;                       // By node.
   absl::flat_hash_map<uint64_t, PageSet> filling_;  // The pages present, of copies that lack some.
 };

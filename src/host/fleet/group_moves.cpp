@@ -1,0 +1,140 @@
+#include "host/fleet/group_moves.h"
+
+#include <set>
+
+namespace farfence::host {
+namespace {
+
+// A domain's part of the fleet's room. Past the first, groups are broken up to use it. They are not gathered
+// out of it until it is below the second, or copies would go back and forth.
+constexpr double kRoomWithoutPartner = 0.5;
+constexpr double kNearlyWithoutPartner = 0.45;
+
+void call_off_move(Group& group) {
+  std::erase_if(group.holders, [](const Group::Holder& holder) { return holder.copies == 0; });
+  for (Group::Holder& holder : group.holders) holder.leaving = false;
+}
+
+}  // namespace
+
+GroupMoves::GroupMoves(const FleetView& fleet, std::vector<SharedGroup> groups, std::mt19937_64& random)
+    : fleet_(fleet), groups_(std::move(groups)), random_(random) {
+  const Room room(table_of(fleet));
+  ceiling_ = room.ceiling(Claim::latency);
+  batch_ceiling_ = room.ceiling(Claim::batch);
+  std::set<uint32_t> domains;
+  for (const DonorView& donor : fleet) {
+    if (donor.up()) domains.insert(donor.domain);
+  }
+  domains_ = domains.size();
+  for (const SharedGroup& group : groups_) {
+    for (const Group::Holder& holder : group->holders) copies_leaving_ += holder.leaving ? holder.copies : 0;
+  }
+}
+
+std::vector<Excess> GroupMoves::relieve(std::vector<Excess> excesses) {
+  for (const SharedGroup& group : groups_) {
+    if (group->crowds_its_donors && group->holders.size() == 2 && copies_leaving_ == 0) leave_crowd(*group);
+  }
+  const bool wastes_room = std::ranges::any_of(std::array{ceiling_, batch_ceiling_}, [&](Ceiling ceiling) {
+    const auto domain = domain_with_most_room(fleet_, ceiling);
+    return domain && has_too_much_room(*domain, kRoomWithoutPartner);
+  });
+  std::ranges::shuffle(excesses, random_);
+  std::erase_if(excesses, [&](const Excess& excess) {
+    const bool some_group_fits = relieve_one(excess);
+    return fleet_[excess.donor].fill() < 1 && (some_group_fits || !wastes_room);
+  });
+  return excesses;
+}
+
+// A large group is long on its way, and shows only by degrees in the loads that other hosts go by. So it sets
+// out the more seldom.
+bool GroupMoves::relieve_one(const Excess& excess) {
+  bool some_group_fits = false;
+  for (const SharedGroup& group : groups_) {
+    if (group->holders.size() != 2 ||
+        std::ranges::count(group->holders, excess.donor, &Group::Holder::donor) == 0)
+      continue;
+    const auto to = successor(*group, excess.donor, excess.ceiling);
+    const auto size = static_cast<double>(group->extents);
+    if (!to || room_on(fleet_[*to], excess.ceiling) < size / 2 ||
+        fleet_[*to].fill() + size / fleet_[*to].capacity_extents >= fleet_[excess.donor].fill()) {
+      continue;
+    }
+    some_group_fits = true;
+    const double chance = excess.part / (kRoundsToBalance + size / kMovesPerRound);
+    if (std::cmp_less(copies_leaving_, kMovesPerRound) && std::uniform_real_distribution()(random_) < chance)
+      leave(*group, excess.donor, *to, excess.ceiling);
+  }
+  return some_group_fits;
+}
+
+void GroupMoves::leave_crowd(Group& group) {
+  group.crowds_its_donors = false;
+  for (const DonorIndex from : group.preferred()) {
+    if (const auto to = successor(group, from, ceiling_)) leave(group, from, *to, ceiling_);
+  }
+}
+
+std::optional<DonorIndex> GroupMoves::successor(const Group& group, DonorIndex leaving, Ceiling ceiling) {
+  DonorList holders;
+  PlacementRequest request{.ceiling = ceiling, .sound_only = true};
+  for (const Group::Holder& holder : group.holders) {
+    holders.push_back(holder.donor);
+    if (holder.donor != leaving && !holder.leaving) request.other_domain = fleet_[holder.donor].domain;
+  }
+  request.holders = holders;
+  const auto to = place(fleet_, request, random_);
+  return to && room_on(fleet_[*to], ceiling_) >= group.extents ? std::optional(*to) : std::nullopt;
+}
+
+void GroupMoves::leave(Group& group, DonorIndex from, DonorIndex to, Ceiling ceiling) {
+  Group::Holder& holder = *std::ranges::find(group.holders, from, &Group::Holder::donor);
+  holder.leaving = true;
+  copies_leaving_ += holder.copies;
+  group.holders.push_back({.donor = to, .first_ceiling = ceiling});
+}
+
+std::vector<Move> GroupMoves::gather() {
+  std::vector<Move> moves;
+  for (const SharedGroup& group : groups_) {
+    const DonorList to = donors_to_gather_on(*group);
+    if (to.empty()) {
+      call_off_move(*group);
+      continue;
+    }
+    const auto newcomer = std::ranges::find(group->holders, 0, &Group::Holder::copies);
+    const Ceiling ceiling = newcomer != group->holders.end() ? newcomer->first_ceiling : ceiling_;
+    for (const Group::Holder& holder : group->holders) {
+      if (std::ranges::count(to, holder.donor) != 0) continue;
+      if (!holder.leaving && has_too_much_room(fleet_[holder.donor].domain, kNearlyWithoutPartner)) continue;
+      moves.insert(moves.end(), std::min<size_t>(holder.copies, kMovesPerRound),
+                   {.from = holder.donor, .ceiling = ceiling, .group = group, .to = to});
+    }
+  }
+  return moves;
+}
+
+// None, unless two can have all of it.
+DonorList GroupMoves::donors_to_gather_on(const Group& group) const {
+  DonorList chosen;
+  for (const DonorIndex index : group.preferred()) {
+    const DonorView& donor = fleet_[index];
+    const Group::Holder& holder = *std::ranges::find(group.holders, index, &Group::Holder::donor);
+    if (!donor.up() || donor.ailing() || donor.draining) continue;
+    if (std::cmp_less(holder.copies + room_on(donor, ceiling_), group.extents)) continue;
+    if (holder.copies == 0 && !has_room(donor, holder.first_ceiling)) continue;
+    if (chosen.empty() || fleet_[chosen[0]].domain != donor.domain) chosen.push_back(index);
+    if (chosen.size() == 2) return chosen;
+  }
+  return {};
+}
+
+// Of two domains, each has a copy of every extent wherever it lies.
+bool GroupMoves::has_too_much_room(uint32_t domain, double share) const {
+  return domains_ > 2 && std::max(share_of_room(fleet_, ceiling_, domain),
+                                  share_of_room(fleet_, batch_ceiling_, domain)) > share;
+}
+
+}  // namespace farfence::host
