@@ -30,6 +30,7 @@ Json describe(const PartitionReport& report) {
              {"quota_bytes", report.quota_pages * kPageBytes},
              {"resident_bytes", report.resident_pages * kPageBytes},
              {"committed_bytes", report.committed_extents * kExtentBytes},
+             {"written_bytes", report.written_pages * kPageBytes},
              {"single_copy_bytes", report.single_copy_extents * kExtentBytes},
              {"lost_bytes", report.lost_pages * kPageBytes}};
   entry.update(counters_in(report));

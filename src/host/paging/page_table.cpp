@@ -104,6 +104,8 @@ void PageTable::follow(Page page, PageState before, PageState state) {
   state == PageState::absent ? --held_in(extent_of(page)) : ++count_of(state);
   inherited.on_change(page, before, state);
   if (before == PageState::absent) mark_used(page);
+  if (is_newer_here(before) != is_newer_here(state) && version(page) == 0)
+    unstored_ += is_newer_here(state) ? 1 : -1;
   // The process takes a resident page that is not unprotected for a clean one, so the order matters.
   if (!is_mapped_dirty(before) && is_mapped_dirty(state)) channel_.unprotected.set(page, true);
   if (is_mapped(before) != is_mapped(state)) channel_.resident.set(page, is_mapped(state));
@@ -141,6 +143,10 @@ void PageTable::set_version(Page page, wire::Version version) {
   count_change();
   if (version == kLostVersion) ++lost_;
   if (before == kLostVersion) --lost_;
+  if (const int stored = int{version != 0} - int{before != 0}; stored != 0) {
+    record_.stored_pages.store(record_.stored_pages + stored, std::memory_order_relaxed);
+    if (is_newer_here(state(page))) unstored_ -= stored;
+  }
   if (page >= copied_) return;
   child_->extents[extent_of(page)].written = true;
   child_->versions[page] = record_.versions[page].load();
@@ -165,9 +171,7 @@ bool PageTable::revive(Extent extent) {
 void PageTable::relied_on(Extent extent, ExtentVersions& versions) const {
   for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
     const Page page = first_page_of(extent) + offset;
-    const PageState now = state(page);
-    const bool newer_here = is_mapped_dirty(now) || now == PageState::moving || now == PageState::outbox;
-    versions[offset] = newer_here || version(page) == kLostVersion ? 0 : version(page);
+    versions[offset] = is_newer_here(state(page)) || version(page) == kLostVersion ? 0 : version(page);
   }
 }
 
@@ -191,6 +195,7 @@ void PageTable::copy_versions(Extent extent, PartitionRecord& child) {
 void PageTable::stop_copying() {
   if (std::exchange(copied_, 0) == 0) return;
   child_->latest_version = record_.latest_version.load();
+  child_->stored_pages = record_.stored_pages.load();
   child_->may_have_lost_pages = record_.may_have_lost_pages.load();
 }
 

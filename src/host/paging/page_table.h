@@ -108,6 +108,10 @@ class PageTable {
   }
   [[nodiscard]] uint64_t mapped() const { return queued() + stuck(); }
   [[nodiscard]] uint64_t lost() const { return lost_; }
+  // Those that donors have, and the dirty ones. A page of zeros ceases to count when it leaves.
+  [[nodiscard]] uint64_t written_pages() const {
+    return std::max<int64_t>(record_.stored_pages + unstored_, 0);
+  }
 
   // See StoredPages.
   void relied_on(Extent extent, ExtentVersions& versions) const;
@@ -146,6 +150,7 @@ class PageTable {
   alignas(64) std::array<std::atomic<int32_t>, static_cast<size_t>(PageState::outbox) + 1> counts_{
       kArenaPages};
   std::atomic<uint64_t> changes_ = record_.version_changes.load();
+  std::atomic<int32_t> unstored_ = 0;  // Pages that are newer here, and have no version.
 };
 
 constexpr bool is_queued(PageState state) { return state >= PageState::clean && state <= PageState::dirty; }
@@ -158,6 +163,10 @@ constexpr bool is_mapped(PageState state) {
 }
 constexpr bool is_mapped_dirty(PageState state) {
   return state == PageState::dirty || state == PageState::stuck_dirty;
+}
+// Than on the donors.
+constexpr bool is_newer_here(PageState state) {
+  return is_mapped_dirty(state) || state == PageState::moving || state == PageState::outbox;
 }
 
 // Adds a page to the last run if it continues it.

@@ -37,6 +37,7 @@ class CopiedVersions : public testing::Test {
     for (Page page = 0; page < first_page_of(kExtents); ++page)
       EXPECT_EQ(childs.version(page), table.version(page)) << page;
     EXPECT_EQ(childs.lost(), table.lost());
+    EXPECT_EQ(childs.written_pages(), table.written_pages());
     EXPECT_EQ(child.record.latest_version.load(), parent.record.latest_version.load());
   }
 
@@ -78,6 +79,20 @@ TEST_F(CopiedVersions, StandStillFromTheCloningUntilAnotherAttempt) {
   EXPECT_EQ(child.record.versions[0].load(), 1);
   copy_during([&] { table.set_version(1, 2); });
   expect_the_same_in_both();
+}
+
+using WrittenPages = CopiedVersions;
+
+TEST_F(WrittenPages, CountAPageOnceWhereverItIs) {
+  for (const Page page : {0, 1}) table.set_state(page, PageState::dirty);
+  table.set_state(2, PageState::clean);
+  EXPECT_EQ(table.written_pages(), 3);
+  table.set_state(1, PageState::outbox);
+  table.set_version(1, 2);
+  EXPECT_EQ(table.written_pages(), 3);
+  table.set_version(0, 0);
+  for (const Page page : {0, 1}) table.set_state(page, PageState::absent);
+  EXPECT_EQ(table.written_pages(), 2);
 }
 
 }  // namespace

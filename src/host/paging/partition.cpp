@@ -430,6 +430,7 @@ PartitionReport Partition::report() {
                          .pages_in_doubt = repair_.in_doubt()};
   report.committed_extents = map.totals().committed;
   report.extents_by_donors = map.totals().by_donors;
+  report.written_pages = context_.table.written_pages();
   const auto add_risks = [&](const ExtentTotals& totals) {
     report.single_copy_extents += totals.single_copy;
     report.unchecked_extents += totals.unchecked;

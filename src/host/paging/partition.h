@@ -16,6 +16,7 @@ struct PartitionReport {
   uint64_t quota_pages = 0;
   uint64_t reserved_pages = 0;
   uint64_t committed_extents = 0;
+  uint64_t written_pages = 0;  // That hold something now, here or on donors.
   uint64_t single_copy_extents = 0;
   uint64_t unchecked_extents = 0;
   uint64_t sourceless_extents = 0;  // With no complete copy up.
