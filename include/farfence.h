@@ -25,7 +25,7 @@ extern "C" {
 typedef enum farfence_error {
   FARFENCE_OK = 0,
   FARFENCE_ERROR_CAPACITY,      /* The donors have no room. */
-  FARFENCE_ERROR_REPLICAS,      /* Donors in two failure domains cannot be reached. */
+  FARFENCE_ERROR_REPLICAS,      /* Too few failure domains can be reached. */
   FARFENCE_ERROR_LIMIT,         /* The process, its run or its user would exceed a limit. */
   FARFENCE_ERROR_RESERVATION,   /* The cache cannot hold the reservation. */
   FARFENCE_ERROR_INVALID,       /* A bad argument. */
@@ -55,13 +55,21 @@ typedef struct farfence_options {
   uint64_t limit_bytes;        /* The most cache to use. */
   uint64_t commit_limit_bytes; /* The most far memory to commit. */
   farfence_class run_class;
+  uint64_t copies; /* How many failure domains keep each page: 2, the default, or 3. */
 } farfence_options;
 
 /* Joins the host daemon, and returns once the reservation is in hand. `options` may be NULL.
  * A process has one attachment, which lasts until it exits. If it already has one, this succeeds and
  * `options` is ignored, as it is under a `farfence run` that makes the heap far or states any of these
  * options itself. Outside a run it installs a seccomp filter that children inherit: see library.md. */
-farfence_error farfence_attach(const farfence_options* options);
+#define farfence_attach(...) farfence_attach_sized(__VA_ARGS__, sizeof(farfence_options))
+
+/* Options that lie beyond `options_bytes` have their defaults, and one that this library lacks is refused. So
+ * a program works with the library of another release. */
+farfence_error farfence_attach_sized(const farfence_options* options, size_t options_bytes);
+
+/* What dlsym and other languages find under that name. It reads the options only as far as `run_class`. */
+farfence_error(farfence_attach)(const farfence_options* options);
 
 /* Why the latest farfence_attach failed, in more detail than its error. Valid until the next one. */
 const char* farfence_attach_failure(void);
@@ -71,7 +79,7 @@ const char* farfence_attach_failure(void);
 /* Takes address space, which is free. Touching it before it is committed raises SIGSEGV. */
 farfence_error farfence_reserve(size_t bytes, void** address);
 
-/* Makes reserved memory usable, once two donors have granted room for all of it. It reads as zeros at
+/* Makes reserved memory usable, once donors have granted room for all its copies. It reads as zeros at
  * first; parts that were committed already keep their contents. No later access fails for lack of room. */
 farfence_error farfence_commit(void* address, size_t bytes);
 

@@ -63,7 +63,7 @@ def _free(address: int, size: int) -> None:
 
 
 def attach(*, name: str | None = None, reserve_bytes: int = 0, limit_bytes: int = 0, commit_limit_bytes: int = 0,
-           run_class: Literal["latency", "batch"] | None = None,
+           run_class: Literal["latency", "batch"] | None = None, copies: Literal[2, 3] = 2,
            socket_path: str | os.PathLike[str] | None = None) -> None:
     """Joins the host daemon. Needed only to choose options, and only before the first array.
 
@@ -72,18 +72,20 @@ def attach(*, name: str | None = None, reserve_bytes: int = 0, limit_bytes: int 
     """
     if run_class not in _CLASSES:
         raise ValueError(f"run_class is 'latency' or 'batch', not {run_class!r}")
+    if copies not in (2, 3):
+        raise ValueError(f"copies is 2 or 3, not {copies!r}")
     options = _library.Options(
         None if socket_path is None else os.fsencode(socket_path), None if name is None else os.fsencode(name),
         _size("reserve_bytes", reserve_bytes), _size("limit_bytes", limit_bytes),
-        _size("commit_limit_bytes", commit_limit_bytes), _CLASSES[run_class])
-    if _library.load().farfence_attach(options) != 0:
+        _size("commit_limit_bytes", commit_limit_bytes), _CLASSES[run_class], copies)
+    if _library.load().farfence_attach_sized(options, ctypes.sizeof(options)) != 0:
         raise Error(_library.load().farfence_attach_failure().decode(errors="replace"))
 
 
 def zeros(shape: SupportsIndex | Sequence[SupportsIndex], dtype: DTypeLike = float) -> NDArray[Any]:
     """Like numpy.zeros, in far memory, which is given back when the array and its views are gone.
 
-    Raises MemoryError, with the cause, unless two donors have room for all of it.
+    Raises MemoryError, with the cause, unless donors have room for all its copies.
     """
     lengths = [_size("shape", length) for length in numpy.array(shape, object, ndmin=1)]
     element = numpy.dtype(dtype)

@@ -18,6 +18,10 @@ inline constexpr size_t kArenaBytes = size_t{256} << 30;
 inline constexpr uint32_t kArenaPages = kArenaBytes / kPageBytes;
 inline constexpr uint32_t kArenaExtents = kArenaBytes / kExtentBytes;
 
+// Of each extent, in as many failure domains. A run chooses between these.
+inline constexpr size_t kLeastCopies = 2;
+inline constexpr size_t kMostCopies = 3;
+
 constexpr Extent extent_of(Page page) { return page / kExtentPages; }
 constexpr Page first_page_of(Extent extent) { return extent * kExtentPages; }
 

@@ -52,8 +52,10 @@ struct RunSpec {
   Wait wait = Wait::by_class;
   Features needs = 0;                   // A daemon or a library that lacks one could not keep these terms.
   uint64_t paging_bits_per_second = 0;  // Each way. Zero is no cap.
-  Spare<64> spare{};
+  uint64_t copies = 0;                  // Of each page. Zero is the least.
+  Spare<56> spare{};
 
+  [[nodiscard]] size_t copies_wanted() const { return copies != 0 ? copies : kLeastCopies; }
   [[nodiscard]] bool is_latency_class() const {
     return run_class == Class::unstated ? reserve_bytes != 0 : run_class == Class::latency;
   }

@@ -1,4 +1,5 @@
 // farfence.h, apart from the hints.
+#include <algorithm>
 #include <cstdlib>
 #include <mutex>
 
@@ -15,7 +16,11 @@ static_assert(FARFENCE_PAGE_BYTES == kPageBytes);
 static_assert(FARFENCE_CLASS_LATENCY == static_cast<int>(channel::Class::latency) &&
               FARFENCE_CLASS_BATCH == static_cast<int>(channel::Class::batch));
 
-MaybeFailure attach_with(const farfence_options& options) {
+MaybeFailure attach_with(std::string_view stated) {
+  if (stated.find_first_not_of('\0', sizeof(farfence_options)) != std::string_view::npos)
+    return Failure{FARFENCE_ERROR_INVALID, Message({"an option needs a later release of libfarfence"})};
+  farfence_options options{};
+  std::copy_n(stated.data(), std::min(stated.size(), sizeof options), reinterpret_cast<char*>(&options));
   const std::string_view name = options.name != nullptr ? options.name : program_invocation_short_name;
   if (options.name != nullptr && name.size() > Name::kCapacity) {
     return Failure{FARFENCE_ERROR_INVALID, Message({"a name can have 64 bytes at most"})};
@@ -30,7 +35,8 @@ MaybeFailure attach_with(const farfence_options& options) {
                               .reserve_bytes = options.reserve_bytes,
                               .limit_bytes = options.limit_bytes,
                               .commit_limit_bytes = options.commit_limit_bytes,
-                              .run_class = run_class};
+                              .run_class = run_class,
+                              .copies = options.copies};
   if (auto failure = invitation.make(path != nullptr ? path : channel::kDefaultSocketPath, spec))
     return failure;
   const auto attach_in_run = farfence_process_6.attach_in_run;
@@ -79,7 +85,8 @@ const char* farfence_error_message(farfence_error error) {
     case FARFENCE_ERROR_CAPACITY:
       return "the donors lack capacity; free some far memory or add a donor";
     case FARFENCE_ERROR_REPLICAS:
-      return "too few replicas: donors in two failure domains cannot be reached";
+      return "too few replicas: donors in two failure domains cannot be reached, or in three for a run with "
+             "three copies";
     case FARFENCE_ERROR_LIMIT:
       return "the process, its run or its user would exceed a limit";
     case FARFENCE_ERROR_RESERVATION:
@@ -100,13 +107,18 @@ const char* farfence_error_message(farfence_error error) {
   return "unknown error";
 }
 
-farfence_error farfence_attach(const farfence_options* options) {
+farfence_error(farfence_attach)(const farfence_options* options) {
+  return farfence_attach_sized(options, offsetof(farfence_options, copies));
+}
+
+farfence_error farfence_attach_sized(const farfence_options* options, size_t options_bytes) {
   MaybeFailure failure;
   if (farfence_process_6.attach_in_run == nullptr) failure = have_children_start_unattached();
   const std::lock_guard lock(farfence_process_6.attaching);
   if (current_attachment() != nullptr) return FARFENCE_OK;
   farfence_process_6.attaching.stay_killable();
-  if (!failure) failure = attach_with(options != nullptr ? *options : farfence_options{});
+  if (!failure)
+    failure = attach_with({reinterpret_cast<const char*>(options), options != nullptr ? options_bytes : 0});
   attach_failure = failure ? failure->reason : Message();
   return failure ? failure->error : FARFENCE_OK;
 }

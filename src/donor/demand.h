@@ -15,14 +15,15 @@ class Demand {
   struct Extents {
     uint64_t committed = 0;
     uint64_t unsafe = 0;
+    uint64_t thirds = 0;
   };
 
   // Returns the other hosts' totals.
   Extents note(const CallerId& host, const wire::Heartbeat& beat) {
     const std::lock_guard lock(mutex_);
     Extents& known = hosts_[host];
-    if (beat.extents != wire::kNotCounted) replace(known, {beat.extents, beat.unsafe_extents});
-    return {total_.committed - known.committed, total_.unsafe - known.unsafe};
+    if (beat.extents != wire::kNotCounted) replace(known, {beat.extents, beat.unsafe_extents, beat.thirds});
+    return {total_.committed - known.committed, total_.unsafe - known.unsafe, total_.thirds - known.thirds};
   }
 
   void forget(const CallerId& host) {
@@ -34,6 +35,7 @@ class Demand {
   void replace(Extents& known, const Extents& told) {
     total_.committed += told.committed - known.committed;
     total_.unsafe += told.unsafe - known.unsafe;
+    total_.thirds += told.thirds - known.thirds;
     known = told;
   }
 

@@ -173,6 +173,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
   info.losses = store_.losses(caller);
   info.others_extents = others.committed;
   info.others_unsafe_extents = others.unsafe;
+  info.others_thirds = others.thirds;
   exchange.wants_tick = directory_.next_due() <= exchange.now;
   return exchange.send(exchange.begin_reply(listing.addresses.size())
                            .put(info)

@@ -95,7 +95,7 @@ class Session : Sender, Responder {
       repeat([&] { return make_page(version); });
     } else if (header.kind == Kind::sync) {
       writer_.put(wire::Sync{.copy = small(9),
-                             .rank = static_cast<wire::SyncRank>(small(4)),
+                             .rank = static_cast<wire::SyncRank>(small(wire::kSyncRanks)),
                              .sources = {{{{1, 2}, small()}, {{1, 3}, small()}}},
                              .wanted = {small(), small(), small()}});
     } else if (header.kind == Kind::audit) {

@@ -260,7 +260,10 @@ uint64_t Room::extents_admitted() const {
   return static_cast<uint64_t>(std::lround(copies) / 2);
 }
 
-uint64_t Room::excess() const { return table_.extents - std::min(table_.extents, extents_admitted()); }
+uint64_t Room::excess() const {
+  const uint64_t extents = (table_.copies_wanted() + 1) / kLeastCopies;
+  return extents - std::min(extents, extents_admitted());
+}
 
 bool Room::has_room_for_partners() const {
   const Domains all(without_growing_donors(table_),

@@ -49,9 +49,9 @@ class Room {
   // The part of each donor that this claim may fill. Repair may fill it all; the others leave room to absorb
   // the largest donor or domain; batch work also leaves the last tenth to the latency class.
   [[nodiscard]] Ceiling ceiling(Claim claim) const;
-  // How many extents the latency class's ceiling admits to a fleet that is evenly filled.
+  // How many extents of two copies the latency class's ceiling admits to a fleet that is evenly filled.
   [[nodiscard]] uint64_t extents_admitted() const;
-  // How many more than that are committed.
+  // How many more than that are committed. One of three copies counts as one and a half.
   [[nodiscard]] uint64_t excess() const;
   // Whether each domain's copies could all have partners in the others. A donor that has come back empty
   // seems to have room, which hosts' repairs may be about to need.

@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/geometry.h"
+
 namespace farfence {
 
 enum class Health : uint8_t {
@@ -27,9 +29,16 @@ struct FleetTable {
     [[nodiscard]] bool stays() const { return health <= Health::silent && !draining; }
   };
 
+  void add(uint64_t more_extents, size_t copies) {
+    extents += more_extents;
+    thirds += more_extents * (copies - kLeastCopies);
+  }
+  [[nodiscard]] uint64_t copies_wanted() const { return kLeastCopies * extents + thirds; }
+
   std::vector<Donor> donors;
   uint64_t extents = 0;                // That hosts have committed, whether or not their copies exist.
   bool keeps_room_for_domain = false;  // Otherwise for one donor.
+  uint64_t thirds = 0;                 // How many of the extents should have a third copy.
 };
 
 }  // namespace farfence

@@ -20,13 +20,14 @@ using CopyId = uint64_t;
 inline constexpr CopyId kFirstRescue = CopyId{1} << 47;  // Rescues' ids are below twice this.
 constexpr bool is_rescue(CopyId copy) { return copy >= kFirstRescue; }
 
-// A process's first ticket is a multiple of kTicketsOfProcess. A store may also hold odd tickets, which
-// releases before 0.4.0 gave to many extents at once.
+// A process's first ticket is a multiple of kTicketsOfProcess, or one more if it keeps three copies.
 inline constexpr uint64_t kTicketStep = 2;
 inline constexpr uint64_t kTicketsOfProcess = kTicketStep * kArenaExtents;
 constexpr uint64_t ticket_of(uint64_t first_ticket, Extent extent) {
   return first_ticket + kTicketStep * extent;
 }
+constexpr size_t copies_wanted(uint64_t ticket) { return kLeastCopies + ticket % kTicketStep; }
+static_assert(copies_wanted(kTicketStep - 1) == kMostCopies);
 
 // In a fleet so small, one process may need every donor's link, and no placement makes two deaths harmless.
 inline constexpr size_t kMostDonorsToScatterOver = 8;

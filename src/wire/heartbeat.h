@@ -34,7 +34,9 @@ struct Heartbeat {
   Address other_donor;             // Hosts: one that is up, if any. It counts as hearsay.
   uint64_t row_version = 0;        // Donors: if it has risen, the other calls back for the row.
   uint64_t wants_no_list = 0;      // Donors: not zero if the addresses are to be left out in any case.
-  uint64_t awaits_donor = 0;  // Hosts: not zero while repairs are put off for a donor that is to be back.
+  uint64_t awaits_donor = 0;    // Hosts: not zero while repairs are put off for a donor that is to be back.
+  uint64_t thirds = 0;          // Hosts: how many of `extents` should have a third copy,
+  uint64_t missing_thirds = 0;  // and how many of those lack three complete ones.
 };
 
 struct Farewell {
@@ -66,6 +68,7 @@ struct DonorInfo {
   uint64_t keeps_room_for_domain = 0;  // Not zero if it asks the whole fleet to.
   uint64_t drains = 0;                 // A digest of the donors that drain, by its table. Zero if none does.
   uint64_t others_unsafe_extents = 0;  // As others_extents.
+  uint64_t others_thirds = 0;          // Likewise.
 };
 
 constexpr uint32_t digest_of(std::string_view failure_domain) {

@@ -18,9 +18,10 @@ enum class SyncRank : uint32_t {
   awaited,  // By a read.
   repair,
   rescue,  // A donor's own.
-  move,    // The extent has two complete copies meanwhile.
+  third,   // The extent has two complete copies meanwhile.
+  move,    // It has all that it should have.
 };
-inline constexpr size_t kSyncRanks = 4;
+inline constexpr size_t kSyncRanks = 5;
 
 // Makes `copy` hold an intact page of at least the wanted version at every offset, by pulling what it lacks
 // from the sources in turn. The donor answers `working` at once,

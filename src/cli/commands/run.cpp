@@ -22,6 +22,7 @@ Options term_options() {
   const Options options{
       {"name", Type::name, "The run's name (default: the program's)"},
       {"commit-limit", Type::size, "The most far memory to allocate"},
+      choice_of("copies", "2|3", "How many failure domains keep each page (default: 2)"),
   };
   return options + share_options();
 }
@@ -41,6 +42,7 @@ channel::RunSpec spec_from(const Invocation& call) {
   if (settings.has("class")) {
     spec.run_class = settings.get("class") == "latency" ? channel::Class::latency : channel::Class::batch;
   }
+  if (settings.has("copies")) spec.copies = std::stoul(settings.get("copies"));
   if (settings.has("wait"))
     spec.wait = settings.get("wait") == "spin" ? channel::Wait::spin : channel::Wait::sleep;
   if (settings.get("heap") == "local") {

@@ -97,7 +97,7 @@ Result<uint64_t> required_size(const Settings& settings, std::string_view name, 
 std::vector<host::StandingReservation> reservations_from(const Settings& settings) {
   std::vector<host::StandingReservation> reservations;
   for (const WrittenReservation& written : settings.all<WrittenReservation>("reservations"))
-    reservations.push_back({.name = written.name, .bytes = written.bytes});
+    reservations.push_back({.name = written.name, .bytes = written.bytes, .copies = written.copies});
   return reservations;
 }
 
@@ -149,8 +149,9 @@ Options host_options() {
              {"cache", Type::size, "Local memory to share among programs"},
              {"listen", Type::address, "This host's address", "127.0.0.1:7401"},
              {"reservations", Type::reservation,
-              "Cache kept for the run of that name, running or not; add @USER unless root runs it", "",
-              Form::list},
+              "Cache kept for the run of that name, running or not; add @USER unless root runs it, and then "
+              ":3 for three copies",
+              "", Form::list},
              {"socket", Type::path, "Where programs attach", channel::kDefaultSocketPath},
              {"state-dir", Type::path, "Page tables, on tmpfs", "/run/farfence/state"},
              {"identity-dir", Type::path, "This host's identity, on disk", "/var/lib/farfence"},

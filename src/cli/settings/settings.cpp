@@ -57,16 +57,24 @@ Result<std::string> parse_choice(const std::string& text, std::string_view choic
   return fail("'{:.64}' is neither {}", text, fmt::join(words, " nor "));
 }
 
-Result<WrittenReservation> parse_reservation(const std::string& text) {
+Result<WrittenReservation> parse_reservation(std::string text) {
   const size_t equals = text.rfind('=');
   if (equals == std::string::npos) return fail("'{:.64}' is not NAME=SIZE", text);
   const auto name = parse_name(std::string(absl::StripAsciiWhitespace(text.substr(0, equals))));
   FARFENCE_TRY(name);
+  uint64_t copies = 0;
+  if (const size_t colon = text.find(':', equals); colon != std::string::npos) {
+    const std::string count(absl::StripAsciiWhitespace(text.substr(colon + 1)));
+    if (count != "2" && count != "3")
+      return fail("'{:.64}' must end in :2 or :3, the number of copies", text);
+    copies = std::stoul(count);
+    text.resize(colon);
+  }
   const size_t at = std::min(text.find('@', equals), text.size());
   const auto bytes = parse_size_option(text.substr(equals + 1, at - equals - 1));
   FARFENCE_TRY(bytes);
   if (*bytes == 0) return fail("'{:.64}' reserves nothing; give it a size, or leave it out", text);
-  return WrittenReservation{*name, *bytes, at == text.size() ? "root" : text.substr(at + 1)};
+  return WrittenReservation{*name, *bytes, at == text.size() ? "root" : text.substr(at + 1), copies};
 }
 
 Result<Parsed> parse(const Option& option, const std::string& text) {

@@ -37,6 +37,7 @@ struct WrittenReservation {
   std::string name;
   uint64_t bytes = 0;
   std::string user;
+  uint64_t copies = 0;
 };
 using Parsed = std::variant<bool, std::string, uint64_t, Duration, WrittenReservation>;
 

@@ -29,7 +29,7 @@ std::vector<Move> Balancer::plan(Instant now) {
   for (size_t donor = 0; donor < own_copies.size(); ++donor)
     own_copies[donor] = copies_.count_on(static_cast<DonorIndex>(donor));
   std::vector<Move> moves;
-  if (some_host_repairs()) moves = moves_to_make_way(fleet, own_copies);
+  if (state_.some_host_repairs()) moves = moves_to_make_way(fleet, own_copies);
   if (!moves.empty() || repair_comes_first(fleet, own_copies)) return moves;
 
   std::vector<Excess> excesses = excesses_in(fleet);
@@ -45,13 +45,6 @@ std::vector<Move> Balancer::plan(Instant now) {
   }
   std::ranges::move(plan_moves(fleet, excesses, own_copies, state_.random), std::back_inserter(moves));
   return moves;
-}
-
-bool Balancer::some_host_repairs() const {
-  for (size_t donor = 0; donor < state_.view.size(); ++donor) {
-    if (state_.view[donor].up() && state_.words[donor].others_repair) return true;
-  }
-  return state_.single_extents != 0;
 }
 
 std::vector<Move> Balancer::moves() const {

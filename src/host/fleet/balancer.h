@@ -22,7 +22,6 @@ class Balancer {
 
  private:
   std::vector<Move> plan(Instant now);
-  [[nodiscard]] bool some_host_repairs() const;
 
   FleetState& state_;
   const HostCopies& copies_;

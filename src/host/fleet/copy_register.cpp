@@ -34,13 +34,16 @@ void CopyRegister::part_with(wire::CopyId copy, const Keepers& keepers, uint64_t
 
 void CopyRegister::settle_partings(absl::FunctionRef<Word(const Keeper&, uint64_t)> word_of) {
   std::erase_if(partings_, [&](const Parting& parting) {
-    const Word one = word_of(parting.keepers[0], parting.request);
-    const Word other = word_of(parting.keepers[1], parting.request);
-    if (one == Word::failed || other == Word::failed) {
-      disown(parting.item.copy);
-      return true;
+    bool awaited = false;
+    for (const Keeper& keeper : parting.keepers) {
+      const Word word = word_of(keeper, parting.request);
+      if (word == Word::failed) {
+        disown(parting.item.copy);
+        return true;
+      }
+      awaited |= word == Word::awaited;
     }
-    if (one == Word::awaited || other == Word::awaited) return false;
+    if (awaited) return false;
     queue_free(parting.item);
     return true;
   });

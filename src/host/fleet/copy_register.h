@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <optional>
@@ -16,7 +17,7 @@ struct Keeper {
   DonorIndex donor = 0;
   uint64_t generation = 0;
 };
-using Keepers = std::array<Keeper, 2>;
+using Keepers = absl::InlinedVector<Keeper, kMostCopies>;
 
 // The copies that this host knows one donor to hold. Any other that the donor lists is a *stray*: a rescue, a
 // copy that was given up while the donor was away, or rubbish after a lost message or a crash.

@@ -75,7 +75,7 @@ class DonorWatch final : private Trials::Surroundings {
   [[nodiscard]] std::string_view name_of(DonorIndex donor) const override { return state_.name_of(donor); }
   void update(DonorIndex donor, const DonorView& view) override { state_.update(donor, view); }
   [[nodiscard]] bool all_extents_safe() const override {
-    return state_.single_extents == 0 && state_.unchecked_extents == 0;
+    return state_.single_extents == 0 && state_.thirds.missing == 0 && state_.unchecked_extents == 0;
   }
   uint64_t next_request() override { return ++state_.last_request; }
   void wake() override { state_.wake(); }

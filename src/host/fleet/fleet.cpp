@@ -63,7 +63,9 @@ void Fleet::send_heartbeat(DonorIndex donor, uint64_t request) {
                            .copies_repaired = repairs.copies_repaired(),
                            .directory_digest = state_.words[donor].directory_digest,
                            .other_donor = discovery.next_introduction(donor),
-                           .awaits_donor = std::ranges::any_of(state_.view, &DonorView::expected) ? 1U : 0U});
+                           .awaits_donor = std::ranges::any_of(state_.view, &DonorView::expected) ? 1U : 0U,
+                           .thirds = static_cast<uint64_t>(state_.thirds.wanted),
+                           .missing_thirds = static_cast<uint64_t>(state_.thirds.missing)});
 }
 
 void Fleet::on_reply(Address from, Bytes message, Instant now) {
@@ -113,6 +115,7 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
       .lists_more = info->lists_more != 0,
       .listens_at = info->listens_at,
       .others_extents = info->others_extents,
+      .others_thirds = info->others_thirds,
       .others_repair = info->others_unsafe_extents != 0,
       .own_copies = info->callers_copies,
       .others_copies = info->committed_extents - std::min(info->callers_copies, info->committed_extents),
@@ -161,7 +164,7 @@ bool Fleet::hear_afresh(Instant since, Health worst, Instant now) {
 
 uint32_t Fleet::unsafe_extents() const {
   if (restoring_) return UINT32_MAX;
-  int64_t out_of_reach = 0;
+  int64_t out_of_reach = -state_.thirds.out_of_reach;
   for (size_t donor = 0; donor < state_.view.size(); ++donor)
     out_of_reach +=
         state_.view[donor].up() ? 0 : static_cast<int64_t>(copies.count_on(static_cast<DonorIndex>(donor)));

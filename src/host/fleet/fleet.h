@@ -77,6 +77,7 @@ class Fleet {
   }
   void count_single(int64_t change) { state_.single_extents += change; }
   void count_unchecked(int64_t change) { state_.unchecked_extents += change; }
+  ThirdCopies& thirds() { return state_.thirds; }
 
   wire::Version next_version() { return ++state_.record.last_version; }
   [[nodiscard]] uint64_t last_fork() const { return state_.record.last_fork; }

@@ -11,6 +11,13 @@ bool FleetState::keeps_groups_together() const {
   return view.size() - std::ranges::count(view, Health::gone, &DonorView::health) > options.scatters_up_to;
 }
 
+bool FleetState::some_host_repairs() const {
+  for (size_t donor = 0; donor < view.size(); ++donor) {
+    if (view[donor].up() && words[donor].others_repair) return true;
+  }
+  return single_extents != 0;
+}
+
 void FleetState::update(DonorIndex donor, const DonorView& changed) {
   if (changed == view[donor]) return;
   if (changed.health != view[donor].health && record.donors[donor].identity != 0) {

@@ -36,6 +36,7 @@ struct LastWord {
   bool lists_more = false;  // Donors, in its next answer.
   Address listens_at;       // This host may know it by an alias.
   uint64_t others_extents = 0;
+  uint64_t others_thirds = 0;
   bool others_repair = false;  // Other hosts have extents that lack two complete copies.
   uint32_t own_copies = 0;
   uint32_t others_copies = 0;
@@ -46,6 +47,14 @@ struct LastWord {
   bool has_copies_to_move = false;  // The load in the view also falls for copies that it never granted.
 };
 
+// Of the host's committed extents.
+struct ThirdCopies {
+  std::atomic<int64_t> wanted = 0;
+  std::atomic<int64_t> missing = 0;
+  std::atomic<int64_t> out_of_reach =
+      0;  // Copies on donors that are not up, of extents that are safe anyway.
+};
+
 // What the parts of the fleet share.
 struct FleetState {
   FleetState(HostRecord& host_record, FleetOptions fleet_options);
@@ -53,6 +62,8 @@ struct FleetState {
   void wake() const { options.wake(); }
   [[nodiscard]] std::string_view name_of(DonorIndex donor) const { return record.donors[donor].name.view(); }
   [[nodiscard]] bool keeps_groups_together() const;
+  // Whether any host has extents that lack two complete copies. Under the lock.
+  [[nodiscard]] bool some_host_repairs() const;
   void update(DonorIndex donor, const DonorView& changed);
 
   HostRecord& record;
@@ -61,6 +72,7 @@ struct FleetState {
   std::atomic<int64_t> committed_extents = 0;
   std::atomic<int64_t> single_extents = 0;
   std::atomic<int64_t> unchecked_extents = 0;
+  ThirdCopies thirds;
   Outgoing outgoing{options.incarnation};  // For the fleet's own thread.
 
   mutable std::mutex mutex;  // For the rest, and for the parts' own state.

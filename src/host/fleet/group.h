@@ -13,7 +13,7 @@ namespace farfence::host {
 
 using DonorList = absl::InlinedVector<DonorIndex, 8>;
 
-// Extents that are kept on the same two donors, so that two deaths take pages from few processes.
+// Extents that are kept on the same few donors, so that two deaths take pages from few processes.
 //
 // Nothing names those donors: they are the ones that have most of its copies. A new copy goes to the first
 // holder that can take it, so one stand-in gets all the detours and repairs, and the balancer gathers the
@@ -48,6 +48,7 @@ struct Group {
   }
 
   channel::RunToken run{};
+  size_t copies = kLeastCopies;  // Of each extent, and so the number of its donors.
   size_t extents = 0;
   std::vector<Holder> holders;
   bool crowds_its_donors = false;  // It was split from another, and is to get donors of its own.

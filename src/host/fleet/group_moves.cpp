@@ -34,7 +34,8 @@ GroupMoves::GroupMoves(const FleetView& fleet, std::vector<SharedGroup> groups, 
 
 std::vector<Excess> GroupMoves::relieve(std::vector<Excess> excesses) {
   for (const SharedGroup& group : groups_) {
-    if (group->crowds_its_donors && group->holders.size() == 2 && copies_leaving_ == 0) leave_crowd(*group);
+    if (group->crowds_its_donors && group->holders.size() == group->copies && copies_leaving_ == 0)
+      leave_crowd(*group);
   }
   const bool wastes_room = std::ranges::any_of(std::array{ceiling_, batch_ceiling_}, [&](Ceiling ceiling) {
     const auto domain = domain_with_most_room(fleet_, ceiling);
@@ -53,7 +54,7 @@ std::vector<Excess> GroupMoves::relieve(std::vector<Excess> excesses) {
 bool GroupMoves::relieve_one(const Excess& excess) {
   bool some_group_fits = false;
   for (const SharedGroup& group : groups_) {
-    if (group->holders.size() != 2 ||
+    if (group->holders.size() != group->copies ||
         std::ranges::count(group->holders, excess.donor, &Group::Holder::donor) == 0)
       continue;
     const auto to = successor(*group, excess.donor, excess.ceiling);
@@ -82,7 +83,8 @@ std::optional<DonorIndex> GroupMoves::successor(const Group& group, DonorIndex l
   PlacementRequest request{.ceiling = ceiling, .sound_only = true};
   for (const Group::Holder& holder : group.holders) {
     holders.push_back(holder.donor);
-    if (holder.donor != leaving && !holder.leaving) request.other_domain = fleet_[holder.donor].domain;
+    if (holder.donor != leaving && !holder.leaving)
+      request.other_domains.push_back(fleet_[holder.donor].domain);
   }
   request.holders = holders;
   const auto to = place(fleet_, request, random_);
@@ -116,7 +118,7 @@ std::vector<Move> GroupMoves::gather() {
   return moves;
 }
 
-// None, unless two can have all of it.
+// None, unless enough can have all of it.
 DonorList GroupMoves::donors_to_gather_on(const Group& group) const {
   DonorList chosen;
   for (const DonorIndex index : group.preferred()) {
@@ -125,8 +127,9 @@ DonorList GroupMoves::donors_to_gather_on(const Group& group) const {
     if (!donor.up() || donor.ailing() || donor.draining) continue;
     if (std::cmp_less(holder.copies + room_on(donor, ceiling_), group.extents)) continue;
     if (holder.copies == 0 && !has_room(donor, holder.first_ceiling)) continue;
-    if (chosen.empty() || fleet_[chosen[0]].domain != donor.domain) chosen.push_back(index);
-    if (chosen.size() == 2) return chosen;
+    const auto shares_domain = [&](DonorIndex other) { return fleet_[other].domain == donor.domain; };
+    if (std::ranges::none_of(chosen, shares_domain)) chosen.push_back(index);
+    if (chosen.size() == group.copies) return chosen;
   }
   return {};
 }

@@ -12,7 +12,7 @@ class GroupMoves {
 
   // Has some groups begin to leave. Returns the excesses that cannot wait for whole groups.
   std::vector<Excess> relieve(std::vector<Excess> excesses);
-  // Moves that bring each group's copies to its two donors.
+  // Moves that bring each group's copies to its donors.
   std::vector<Move> gather();
 
  private:

@@ -120,8 +120,9 @@ TEST_F(Groups, OneProcessCanFillAllTheRoomThatHasAPartner) {
     }
     Group group;
     const auto add_copy = [&](std::optional<uint32_t> other_domain) {
-      return place(fleet, {.ceiling = 900'000, .other_domain = other_domain, .preferred = group.preferred()},
-                   random)
+      PlacementRequest request{.ceiling = 900'000, .preferred = group.preferred()};
+      if (other_domain) request.other_domains = {*other_domain};
+      return place(fleet, request, random)
           .map([&](DonorIndex donor) {
             group.count(donor, +1);
             ++fleet[donor].committed_extents;

@@ -143,15 +143,13 @@ void HostCopies::on_list(DonorIndex donor, const wire::Header& header, wire::Rea
   CopyRegister& copies = registers_[donor];
   for (const wire::Holding& found :
        copies.on_list(header.id, reader.take<wire::Holding>(header.count), now)) {
-    const uint64_t first_ticket = found.ticket / wire::kTicketsOfProcess * wire::kTicketsOfProcess;
-    const auto process = strays_.find(first_ticket);
+    const auto extent = static_cast<Extent>(found.ticket % wire::kTicketsOfProcess / wire::kTicketStep);
+    const auto process = strays_.find(found.ticket - wire::kTicketStep * extent);
     if (process == strays_.end() || found.copy == 0 || found.copy >= 2 * wire::kFirstRescue) {
       copies.free(found.copy);
       continue;
     }
-    process->second.push_back(
-        {.extent = static_cast<Extent>((found.ticket - first_ticket) / wire::kTicketStep),
-         .copy = {.id = found.copy, .donor = donor}});
+    process->second.push_back({.extent = extent, .copy = {.id = found.copy, .donor = donor}});
     ++state_.revision;
   }
 }

@@ -9,26 +9,32 @@ Ceiling HostRoom::ceiling(Claim claim) const {
   return Room(table()).ceiling(claim);
 }
 
+Ceiling HostRoom::ceiling_for_third() const {
+  const std::lock_guard lock(state_.mutex);
+  return Room(table()).ceiling(state_.some_host_repairs() ? Claim::latency : Claim::repair);
+}
+
 // Copies that were lost with a store show in no donor's load, and those on a draining donor under no ceiling.
 // So the hosts' own counts are added up. Those may be seconds old, and would refuse memory that has just been
 // freed, so they count only after such a loss, and during a drain.
-bool HostRoom::leaves_room_for_repair(size_t extents) const {
+bool HostRoom::leaves_room_for_repair(size_t extents, size_t copies) const {
   const std::lock_guard lock(state_.mutex);
   bool copies_are_due = state_.last_tick < repairs_due_;
   for (size_t donor = 0; donor < state_.view.size(); ++donor)
     copies_are_due |= state_.view[donor].health != Health::gone && state_.words[donor].has_copies_to_move;
   FleetTable with_them = table();
-  with_them.extents += extents;
+  with_them.add(extents, copies);
   const Room room(std::move(with_them));
   return room.has_room_for_partners() && (!copies_are_due || room.excess() == 0);
 }
 
-bool HostRoom::may_fit_later(size_t extents) const {
+bool HostRoom::may_fit_later(size_t extents, size_t copies) const {
   const std::lock_guard lock(state_.mutex);
   const auto grows = [](const DonorView& donor) {
     return donor.up() && !donor.draining && donor.coming_extents != 0;
   };
-  return std::ranges::any_of(state_.view, grows) && extents <= Room(table()).at_its_best().extents_admitted();
+  return std::ranges::any_of(state_.view, grows) &&
+         extents * copies <= kLeastCopies * Room(table()).at_its_best().extents_admitted();
 }
 
 // The hosts' counts lag behind their grants, so the copies are counted too.
@@ -38,7 +44,9 @@ bool HostRoom::is_overcommitted() const {
   for (size_t donor = 0; donor < state_.view.size(); ++donor) {
     if (state_.view[donor].up()) others_copies += state_.words[donor].others_copies;
   }
-  return std::max(table().extents, (others_copies / 2) + state_.committed_extents) > most_extents_admitted();
+  const uint64_t own_copies = kLeastCopies * state_.committed_extents + state_.thirds.wanted;
+  return std::max(table().copies_wanted(), others_copies + own_copies) / kLeastCopies >
+         most_extents_admitted();
 }
 
 bool HostRoom::has_ended_boots() const {
@@ -61,12 +69,14 @@ uint64_t HostRoom::most_extents_admitted() const {
 }
 
 FleetTable HostRoom::table() const {
-  uint64_t others = 0;
-  for (size_t donor = 0; donor < state_.view.size(); ++donor) {
-    if (state_.view[donor].up()) others = std::max(others, state_.words[donor].others_extents);
-  }
   FleetTable table = table_of(state_.view);
-  table.extents = others + state_.committed_extents;
+  for (size_t donor = 0; donor < state_.view.size(); ++donor) {
+    if (!state_.view[donor].up()) continue;
+    table.extents = std::max(table.extents, state_.words[donor].others_extents);
+    table.thirds = std::max(table.thirds, state_.words[donor].others_thirds);
+  }
+  table.extents += state_.committed_extents;
+  table.thirds += state_.thirds.wanted;
   return table;
 }
 

@@ -11,11 +11,13 @@ class HostRoom {
   explicit HostRoom(FleetState& state) : state_(state) {}
 
   [[nodiscard]] Ceiling ceiling(Claim claim) const;
+  // A third copy gets the room that is kept for repair only while no host lacks a second.
+  [[nodiscard]] Ceiling ceiling_for_third() const;
   // Whether committing so many more extents, whose copies are placed, leaves every host's repairs their room.
-  [[nodiscard]] bool leaves_room_for_repair(size_t extents) const;
+  [[nodiscard]] bool leaves_room_for_repair(size_t extents, size_t copies) const;
   // Whether donors are still taking memory, and would then be large enough for so many extents. One that gets
   // no more stops saying that it takes any.
-  [[nodiscard]] bool may_fit_later(size_t extents) const;
+  [[nodiscard]] bool may_fit_later(size_t extents, size_t copies) const;
   // As when a host has returned whose room was given to others, because it was forgotten.
   [[nodiscard]] bool is_overcommitted() const;
   // Whether donors keep pages of any host's ended boot.

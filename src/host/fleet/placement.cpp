@@ -59,7 +59,8 @@ tl::expected<DonorIndex, channel::Refusal> place(const FleetView& fleet, const P
   bool reachable = false;
   for (size_t index = 0; index < fleet.size(); ++index) {
     const DonorView& donor = fleet[index];
-    if (!donor.up() || donor.draining || donor.domain == request.other_domain) continue;
+    if (!donor.up() || donor.draining || std::ranges::count(request.other_domains, donor.domain) != 0)
+      continue;
     if (std::ranges::count(request.holders, index) != 0) continue;
     if (!request.only.empty() && std::ranges::count(request.only, index) == 0) continue;
     reachable = true;
@@ -76,7 +77,7 @@ tl::expected<DonorIndex, channel::Refusal> place(const FleetView& fleet, const P
   if (request.preferred) {
     // Groups fill donors unevenly, and must not leave room that has no partner. A repair is in too great a
     // hurry.
-    const bool minds_room = request.other_domain && request.ceiling.millionths < wire::kFullCeiling;
+    const bool minds_room = !request.other_domains.empty() && request.ceiling.millionths < wire::kFullCeiling;
     const auto roomiest = minds_room ? domain_with_most_room(fleet, request.ceiling) : std::nullopt;
     const auto elsewhere = [&](DonorIndex donor) { return fleet[donor].domain != roomiest; };
     if (!std::ranges::all_of(candidates, elsewhere)) std::erase_if(candidates, elsewhere);

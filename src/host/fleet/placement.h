@@ -34,12 +34,12 @@ namespace farfence::host {
 
 struct PlacementRequest {
   Ceiling ceiling;
-  std::span<const DonorIndex> holders;   // Never chosen.
-  std::optional<uint32_t> other_domain;  // Of the copy that the new one is to pair with.
-  std::span<const DonorIndex> cut_off;   // From that copy's donor, lately. They are the very last resort.
-  bool sound_only = false;               // Otherwise an ailing donor is the last resort.
-  std::span<const DonorIndex> only;      // If there are any, no other will do.
-  std::optional<DonorList> preferred;    // If the extent is kept with a group: its donors, the best first.
+  std::span<const DonorIndex> holders;                       // Never chosen.
+  absl::InlinedVector<uint32_t, kMostCopies> other_domains;  // Of the new copy's partners.
+  std::span<const DonorIndex> cut_off;                       // From those, lately. The very last resort.
+  bool sound_only = false;                                   // Otherwise an ailing donor is the last resort.
+  std::span<const DonorIndex> only;                          // If there are any, no other will do.
+  std::optional<DonorList> preferred;  // If the extent is kept with a group: its donors, the best first.
 };
 
 // Failing a preferred one: a donor drawn at random, which scatters each donor's partners; or a second one, if

@@ -64,7 +64,7 @@ SharedGroup ProcessGroups::group_to_restore_to(const DonorList& donors, size_t e
   }
   if (shares_.size() == most_groups) return std::ranges::min_element(shares_, {}, &Share::extents)->group;
   const SharedGroup shared = group_of_run([&](const Group& group) {
-    return holders_among(group, donors) >= 2 &&
+    return holders_among(group, donors) >= group.copies &&
            group.extents + extents <= kGrowthByClones * state_.options.group_extents;
   });
   return shared ? shared : new_group();
@@ -175,7 +175,7 @@ size_t ProcessGroups::room_in(const Group& group) const {
 }
 
 SharedGroup ProcessGroups::new_group() {
-  auto group = std::make_shared<Group>(Group{.run = record_.client.run});
+  auto group = std::make_shared<Group>(Group{.run = record_.client.run, .copies = record_.copies()});
   state_.groups.push_back(group);
   return group;
 }

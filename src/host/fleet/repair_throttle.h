@@ -8,8 +8,8 @@
 
 namespace farfence::host {
 
-// Bounds the repairs that the whole host has under way. Safe for any thread.
-class RepairThrottle {
+// Bounds the jobs of one sort that the whole host has under way. Safe for any thread.
+class JobBound {
  public:
   [[nodiscard]] bool begin() {
     if (++under_way_ <= kAtOnce) return true;
@@ -19,6 +19,18 @@ class RepairThrottle {
   void end() { --under_way_; }
   [[nodiscard]] bool idle() const { return under_way_ == 0; }
   [[nodiscard]] bool at_bound() const { return under_way_ >= kAtOnce; }
+
+ private:
+  static constexpr unsigned kAtOnce = 30;  // Enough that a few slow donors do not hold them all.
+
+  std::atomic<unsigned> under_way_ = 0;
+};
+
+// Bounds the host's repairs, and what they ask of each donor. Safe for any thread.
+class RepairThrottle : public JobBound {
+ public:
+  // Donors make these wait for repairs, so they must hold no job that a repair needs.
+  JobBound thirds;
 
   // Whether the donor answers at once.
   enum class Asking : uint8_t { prompt, queued };
@@ -36,13 +48,10 @@ class RepairThrottle {
   [[nodiscard]] uint64_t copies_repaired() const { return copies_repaired_; }
 
  private:
-  static constexpr unsigned kAtOnce = 30;  // Enough that a few slow donors do not hold them all.
-
   std::atomic<Instant>& turn_of(DonorIndex donor, Asking asking) {
     return turns_[donor][static_cast<size_t>(asking)];
   }
 
-  std::atomic<unsigned> under_way_ = 0;
   std::atomic<uint64_t> copies_repaired_ = 0;
   std::vector<std::array<std::atomic<Instant>, 2>> turns_{kMaxDonors};
 };

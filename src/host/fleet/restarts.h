@@ -10,7 +10,7 @@ namespace farfence::host {
 // Tells when a donor restarts more often than its copies can be checked.
 class Restarts {
  public:
-  // Call it often. `all_safe` is whether each of the host's extents has two copies that are checked.
+  // Call it often. `all_safe` is whether each of the host's extents has all its copies, and they are checked.
   void note(uint64_t generation, bool up, bool all_safe, Instant now) {
     const Duration absence = now - up_at_;
     if (up) up_at_ = now;

@@ -41,7 +41,7 @@ std::optional<Refusal> CloneRoom::step(Instant now) {
     enter(Stage::moving, now);
     return std::nullopt;
   }
-  if (fleet_.room.may_fit_later(map_.open_extents().size())) {
+  if (fleet_.room.may_fit_later(map_.open_extents().size(), map_.wanted())) {
     enter(Stage::asking, now + Commitment::kRestWhileDonorsGrow);
     return std::nullopt;
   }
@@ -59,36 +59,38 @@ bool CloneRoom::plan() {
   // The loads as they would be with every clone, and one more: has_room then means room for two.
   FleetView fleet = fleet_.view();
   for (DonorView& donor : fleet) ++donor.committed_extents;
-  std::vector<std::pair<Extent, std::array<DonorIndex, 2>>> holders;
+  std::map<Extent, std::vector<DonorIndex>> holders;
   for (const Extent extent : map_.open_extents()) {
     const Copies copies = map_.read_order(extent);
-    if (copies.size() < 2) continue;
-    holders.push_back({extent, {copies[0].donor(), copies[1].donor()}});
-    for (const DonorIndex donor : holders.back().second) ++fleet[donor].committed_extents;
+    if (copies.size() < map_.wanted()) continue;
+    std::vector<DonorIndex>& donors = holders[extent];
+    for (const Copy& copy : std::span(copies).first(map_.wanted())) {
+      donors.push_back(copy.donor());
+      ++fleet[copy.donor()].committed_extents;
+    }
   }
   const auto overfull = [&](DonorIndex donor) {
     return fleet[donor].committed_extents > extents_allowed(fleet[donor], ceiling_) + 1;
   };
 
-  // One copy of each extent, then the other, so that an extent's two moves are far apart.
+  // One copy of each extent, then the next, so that an extent's moves are far apart.
   planned_.clear();
   std::map<const Group*, std::optional<DonorList>> preferences;
-  for (const size_t side : {0, 1}) {
-    for (auto& [extent, pair] : holders) {
-      if (!overfull(pair[side])) continue;
+  for (size_t side = 0; side < map_.wanted(); ++side) {
+    for (auto& [extent, donors] : holders) {
+      if (!overfull(donors[side])) continue;
       const Group& group = map_.groups().of(extent);
       if (!preferences.contains(&group)) preferences[&group] = fleet_.placer.preferred_by(group);
       std::optional<DonorList>& preferred = preferences[&group];
-      const auto to = place(fleet,
-                            {.ceiling = ceiling_,
-                             .holders = pair,
-                             .other_domain = fleet[pair[1 - side]].domain,
-                             .preferred = preferred},
-                            random);
+      PlacementRequest request{.ceiling = ceiling_, .holders = donors, .preferred = preferred};
+      for (const DonorIndex donor : donors) {
+        if (donor != donors[side]) request.other_domains.push_back(fleet[donor].domain);
+      }
+      const auto to = place(fleet, request, random);
       if (!to) continue;
       if (preferred && std::ranges::count(*preferred, *to) == 0) preferred->push_back(*to);
-      planned_.push_back({.extent = extent, .from = pair[side], .to = *to});
-      fleet[std::exchange(pair[side], *to)].committed_extents -= 2;
+      planned_.push_back({.extent = extent, .from = donors[side], .to = *to});
+      fleet[std::exchange(donors[side], *to)].committed_extents -= 2;
       fleet[*to].committed_extents += 2;
     }
   }

@@ -49,7 +49,7 @@ std::optional<Refusal> Commitment::judge(Budget& budget, Instant now) {
   if (!placed) return std::nullopt;
   if (const Refusal refusal = *placed; refusal != Refusal::none) {
     abandon();
-    if (refusal == Refusal::capacity && fleet_.room.may_fit_later(extents_.size())) {
+    if (refusal == Refusal::capacity && fleet_.room.may_fit_later(extents_.size(), map_.wanted())) {
       refused_at_ = now + kRestWhileDonorsGrow;
       informed_ = false;
       patient_since_ = now;
@@ -97,9 +97,9 @@ std::optional<Refusal> Commitment::place_missing(Budget& budget, Instant now) {
     for (const Copy& copy : map_.copies(extent)) {
       if (!map_.view()[copy.donor()].up()) map_.remove(extent, copy.id());  // Nothing is in it yet.
     }
-    for (Copies copies = map_.copies(extent); !map_.span_two_domains(copies); copies = map_.copies(extent)) {
-      const Refusal refusal =
-          grants_.add_copy(extent, copies.empty() ? nullptr : copies.data(), ceiling, now);
+    for (Copies copies = map_.copies(extent); map_.domains_of(copies) < map_.wanted();
+         copies = map_.copies(extent)) {
+      const Refusal refusal = grants_.add_copy(extent, copies, ceiling, now);
       if (refusal != Refusal::none) return refusal;
     }
     replace_late_grant(extent, ceiling, now);
@@ -107,8 +107,9 @@ std::optional<Refusal> Commitment::place_missing(Budget& budget, Instant now) {
   }
   passed_ = 0;
   // Later, the loads may be overstated: a donor that refuses a grant counts as full.
-  return first_placing && !fleet_.room.leaves_room_for_repair(extents_.size()) ? Refusal::capacity
-                                                                               : Refusal::none;
+  return first_placing && !fleet_.room.leaves_room_for_repair(extents_.size(), map_.wanted())
+             ? Refusal::capacity
+             : Refusal::none;
 }
 
 void Commitment::replace_late_grant(Extent extent, Ceiling ceiling, Instant now) {
@@ -116,8 +117,7 @@ void Commitment::replace_late_grant(Extent extent, Ceiling ceiling, Instant now)
   const auto late = std::ranges::find_if(
       copies, [&](const Copy& copy) { return !copy.granted && map_.view()[copy.donor()].avoided(); });
   if (late == copies.end()) return;
-  const Copy& partner = late == copies.begin() ? copies.back() : copies.front();
-  if (grants_.add_spare_copy(extent, partner, ceiling, now) == Refusal::none &&
+  if (grants_.add_spare_copy(extent, all_but(copies, late->id()), ceiling, now) == Refusal::none &&
       map_.find(extent, late->id()) != nullptr) {
     map_.remove(extent, late->id());
   }

@@ -9,7 +9,7 @@
 
 namespace farfence::host {
 
-// One attempt to commit some extents: every one of them gets two granted copies, or none stays open.
+// One attempt to commit some extents: every one of them is granted all its copies, or none stays open.
 // A refusal is final only if it rests on fresh word from every donor that answers, even one thought down.
 class Commitment {
  public:

@@ -28,6 +28,11 @@ uint16_t lot_of(Extent extent, DonorIndex donor) { return scramble(uint64_t{exte
 
 }  // namespace
 
+Copies all_but(Copies copies, wire::CopyId id) {
+  copies.erase(std::ranges::remove(copies, id, &Copy::id).begin(), copies.end());
+  return copies;
+}
+
 ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), fleet_(fleet) {
   refresh();
   for (Extent extent = 0; extent < kArenaExtents; ++extent) {
@@ -63,6 +68,10 @@ ExtentMap::~ExtentMap() {
   fleet_.count_committed(-static_cast<int64_t>(totals_.committed));
   fleet_.count_single(-static_cast<int64_t>(totals_.single_copy));
   fleet_.count_unchecked(-static_cast<int64_t>(totals_.unchecked));
+  if (wanted() == kLeastCopies) return;
+  fleet_.thirds().wanted -= static_cast<int64_t>(totals_.committed);
+  fleet_.thirds().missing -= static_cast<int64_t>(totals_.missing_third);
+  fleet_.thirds().out_of_reach -= out_of_reach_;
 }
 
 bool ExtentMap::refresh() {
@@ -170,16 +179,20 @@ void ExtentMap::adopt_spares(Extent extent) {
       fleet_.copies.release(spare.ref);
     } else if (is_up(spare) && std::ranges::none_of(held, clashes) &&
                (held.size() < kMaxCopies || !std::ranges::all_of(held, is_up))) {
-      make_way(extent, nullptr);
+      make_way(extent, {});
       enter(extent, spare);
-      note_change(extent);
       ++revision_;
     } else {
       continue;
     }
-    const auto [first, last] = spares_.equal_range(extent);
-    spares_.erase(std::find_if(first, last, [&](const auto& entry) { return entry.second == spare.ref; }));
+    drop_spare(extent, spare.ref);
   }
+}
+
+void ExtentMap::drop_spare(Extent extent, CopyRef spare) {
+  const auto [first, last] = spares_.equal_range(extent);
+  spares_.erase(std::find_if(first, last, [&](const auto& entry) { return entry.second == spare; }));
+  note_change(extent);
 }
 
 Copies ExtentMap::spares(Extent extent) const {
@@ -189,11 +202,11 @@ Copies ExtentMap::spares(Extent extent) const {
   return found;
 }
 
-void ExtentMap::make_way(Extent extent, const Copy* keeper) {
+void ExtentMap::make_way(Extent extent, const Copies& keepers) {
   const Copies held = copies(extent);
   if (held.size() < kMaxCopies || give_up_stranded(extent)) return;
   const Copy least_use = std::ranges::max(held, {}, [&](const Copy& copy) {
-    return std::tuple(keeper == nullptr || copy.id() != keeper->id(), !view_[copy.donor()].up(),
+    return std::tuple(std::ranges::count(keepers, copy.id(), &Copy::id) == 0, !view_[copy.donor()].up(),
                       !copy.complete, copy.granted, copy.failed_pulls);
   });
   if (!least_use.granted) return remove(extent, least_use.id());
@@ -208,31 +221,40 @@ bool ExtentMap::give_up_stranded(Extent extent) {
       std::ranges::find_if(up, [](const Copy& copy) { return copy.dispensable && copy.failed_pulls != 0; });
   const auto source = std::ranges::find(up, true, &Copy::checked);
   if (stranded == up.end() || source == up.end()) return false;
-  const auto second = std::ranges::find_if(
-      up, [&](const Copy& copy) { return copy.id() != stranded->id() && span_two_domains({*source, copy}); });
-  if (second == up.end()) return false;
-  give_up(extent, vacate(extent, stranded->id()), *source, *second);
+  Copies kept{*source};
+  for (const Copy& copy : all_but(up, stranded->id())) {
+    if (kept.size() < wanted() && !shares_domain(copy, kept)) kept.push_back(copy);
+  }
+  if (kept.size() < domains_for_write(extent)) return false;
+  give_up(extent, vacate(extent, stranded->id()), kept);
   return true;
 }
 
-bool ExtentMap::keep_only(Extent extent, const Copy& one, const Copy& other) {
-  Copies rest = spares(extent);
-  std::ranges::copy_if(copies(extent), std::back_inserter(rest),
-                       [&](const Copy& copy) { return copy.ref != one.ref && copy.ref != other.ref; });
+bool ExtentMap::keep_only(Extent extent, const Copies& kept) {
+  const auto is_needless = [&](const Copy& copy) {
+    return std::ranges::count(kept, copy.ref, &Copy::ref) == 0 &&
+           (kept.size() == wanted() || shares_domain(copy, kept));
+  };
+  Copies rest;
+  std::ranges::copy_if(spares(extent), std::back_inserter(rest), is_needless);
+  std::ranges::copy_if(copies(extent), std::back_inserter(rest), is_needless);
   if (rest.empty()) return true;
-  if (!one.checked() || !other.checked()) return false;
-  const Copy& doubtful = unread(extent, one.id()).any() ? one : other;
-  const bool proven = !written(extent) || unread(extent, doubtful.id()).none();
+  if (!std::ranges::all_of(kept, &Copy::checked)) return false;
+  const auto* doubtful =
+      std::ranges::find_if(kept, [&](const Copy& copy) { return unread(extent, copy.id()).any(); });
+  const bool proven = !written(extent) || doubtful == kept.end();
   if (!proven && std::ranges::any_of(rest, [&](const Copy& copy) { return view_[copy.donor()].up(); })) {
-    ask_for_read_back(extent, doubtful.id());
+    ask_for_read_back(extent, doubtful->id());
     return false;
   }
-  spares_.erase(extent);
   for (const Copy& copy : rest) {
-    if (const Copy* held = find(extent, copy.id()); held != nullptr && held->ref == copy.ref)
+    if (const Copy* held = find(extent, copy.id()); held != nullptr && held->ref == copy.ref) {
       vacate(extent, copy.id());
+    } else {
+      drop_spare(extent, copy.ref);
+    }
     if (proven) {
-      give_up(extent, copy.ref, one, other);
+      give_up(extent, copy.ref, kept);
     } else {
       fleet_.copies.disown(
           copy.ref);  // Most such donors are dead. If this one returns, so does the question.
@@ -242,10 +264,11 @@ bool ExtentMap::keep_only(Extent extent, const Copy& one, const Copy& other) {
 }
 
 // This map's view may be of any age, so the fleet asks the keepers' donors first.
-void ExtentMap::give_up(Extent extent, CopyRef copy, const Copy& one, const Copy& other) {
+void ExtentMap::give_up(Extent extent, CopyRef copy, const Copies& kept) {
   if (!written(extent)) return fleet_.copies.release(copy);
-  const auto keeper = [&](const Copy& kept) { return Keeper{kept.donor(), view_[kept.donor()].generation}; };
-  fleet_.copies.part_with(copy, {keeper(one), keeper(other)});
+  Keepers keepers;
+  for (const Copy& keeper : kept) keepers.push_back({keeper.donor(), view_[keeper.donor()].generation});
+  fleet_.copies.part_with(copy, keepers);
 }
 
 void ExtentMap::rely_on_all(Extent extent) {
@@ -311,10 +334,24 @@ Copies ExtentMap::copies_up(Extent extent) const {
   return found;
 }
 
-bool ExtentMap::span_two_domains(const Copies& copies) const {
-  return std::ranges::any_of(copies, [&](const Copy& copy) {
-    return view_[copy.donor()].domain != view_[copies[0].donor()].domain;
-  });
+bool ExtentMap::shares_domain(const Copy& copy, std::span<const Copy> others) const {
+  return std::ranges::any_of(
+      others, [&](const Copy& other) { return view_[other.donor()].domain == view_[copy.donor()].domain; });
+}
+
+size_t ExtentMap::domains_of(const Copies& copies) const {
+  return std::ranges::count_if(
+      copies, [&](const Copy& copy) { return !shares_domain(copy, {copies.data(), &copy}); });
+}
+
+size_t ExtentMap::domains_for_write(Extent extent) const {
+  return states()[extent].makes_do ? kLeastCopies : wanted();
+}
+
+void ExtentMap::make_do(Extent extent, bool makes_do) {
+  const size_t before = domains_for_write(extent);
+  states()[extent].makes_do = makes_do;
+  if (domains_for_write(extent) < before) ++revision_;
 }
 
 bool ExtentMap::any_avoided(const Copies& copies) const {
@@ -327,9 +364,9 @@ Copies ExtentMap::write_targets(Extent extent) const {
     Copies sound;
     std::ranges::copy_if(targets, std::back_inserter(sound),
                          [&](const Copy& copy) { return view_[copy.donor()].sound(); });
-    if (span_two_domains(sound)) return sound;
+    if (domains_of(sound) >= domains_for_write(extent)) return sound;
   }
-  return span_two_domains(targets) ? targets : Copies{};
+  return domains_of(targets) >= domains_for_write(extent) ? targets : Copies{};
 }
 
 Copies ExtentMap::read_order(Extent extent) const {
@@ -369,10 +406,10 @@ CopyRef ExtentMap::first_to_read(Extent extent) const {
   return fleet_.suspected(first.donor) && !fleet_.suspected(second.donor) ? second : first;
 }
 
-bool ExtentMap::safe(Extent extent) const {
+size_t ExtentMap::complete_domains(Extent extent) const {
   Copies complete = copies_up(extent);
   complete.erase(std::ranges::remove(complete, false, &Copy::complete).begin(), complete.end());
-  return span_two_domains(complete);
+  return domains_of(complete);
 }
 
 void ExtentMap::enter(Extent extent, const Copy& copy) {
@@ -418,7 +455,7 @@ void ExtentMap::set_granted(Extent extent, wire::CopyId id, bool cloned) {
   copy.dispensable &= !copy.complete && !cloned;
   copy.unfilled &= !copy.complete;
   copy.unchecked &= copy.complete;
-  copy.all_unread |= cloned && copies(extent).size() > 2;  // The parent may be reading its own back.
+  copy.all_unread |= cloned && copies(extent).size() > wanted();  // The parent may be reading its own back.
   note_change(extent);
   ++revision_;
 }
@@ -456,11 +493,9 @@ void ExtentMap::note_write(Page page, const Copies& targets) {
   for (size_t slot = 0; slot < kMaxCopies; ++slot) {
     Copy& copy = state.copies[slot];
     if (!copy.granted) continue;
-    if (const auto* target = std::ranges::find(targets, copy.id(), &Copy::id); target != targets.end()) {
-      if (!copy.dispensable) continue;
-      Copies others = targets;
-      others.erase(others.begin() + (target - targets.begin()));
-      copy.dispensable = span_two_domains(others);
+    if (std::ranges::count(targets, copy.id(), &Copy::id) != 0) {
+      if (copy.dispensable)
+        copy.dispensable = domains_of(all_but(targets, copy.id())) >= domains_for_write(extent);
       continue;
     }
     state.setbacks[slot] = ++last_setback_;
@@ -551,6 +586,12 @@ ExtentMap::Exposure ExtentMap::exposure_of(Extent extent) const {
   Exposure exposure{.committed = committed(extent), .single = committed(extent) && !safe(extent)};
   exposure.unchecked = exposure.committed && std::ranges::any_of(copies_up(extent), &Copy::unchecked);
   if (exposure.committed) exposure.donors = donors_of(extent);
+  exposure.missing_third = exposure.committed && wanted() > kLeastCopies && !whole(extent);
+  if (exposure.missing_third && !exposure.single) {
+    const auto is_away = [&](const Copy& copy) { return !view_[copy.donor()].up(); };
+    exposure.out_of_reach =
+        std::ranges::count_if(copies(extent), is_away) + std::ranges::count_if(spares(extent), is_away);
+  }
   if (!exposure.single) return exposure;
   exposure.sourceless = std::ranges::none_of(copies_up(extent), &Copy::complete);
   const Copies held = copies(extent);
@@ -583,6 +624,13 @@ void ExtentMap::count(const Exposure& exposure, int sign) {
   totals_.single_copy += exposure.single ? sign : 0;
   totals_.sourceless += exposure.sourceless ? sign : 0;
   totals_.unchecked += exposure.unchecked ? sign : 0;
+  if (exposure.committed && wanted() > kLeastCopies) fleet_.thirds().wanted += sign;
+  if (exposure.missing_third) {
+    totals_.missing_third += sign;
+    out_of_reach_ += int64_t{sign} * exposure.out_of_reach;
+    fleet_.thirds().missing += sign;
+    fleet_.thirds().out_of_reach += int64_t{sign} * exposure.out_of_reach;
+  }
   if (exposure.committed) fleet_.count_committed(sign);
   if (exposure.single) fleet_.count_single(sign);
   if (exposure.unchecked) fleet_.count_unchecked(sign);

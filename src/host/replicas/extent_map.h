@@ -25,7 +25,7 @@ struct Copy {
   bool granted;
   bool complete;          // It holds the latest version of every page whose frame may be reused.
   uint16_t failed_pulls;  // Syncs since it was last complete in which a source did not answer its donor.
-  bool dispensable;       // It is new, and every write that it took went to two other failure domains too.
+  bool dispensable;       // It is new, and every write that it took went to enough other domains too.
   bool unfilled;          // It is new, and has never been complete.
   bool doubted;           // A restart or a loss may have cost it pages, but it has missed no write.
   bool unchecked;         // It is complete by its labels. Its donor has yet to read its pages.
@@ -38,6 +38,7 @@ struct Copy {
 };
 
 using Copies = absl::InlinedVector<Copy, kMaxCopies>;
+[[nodiscard]] Copies all_but(Copies copies, wire::CopyId id);
 using CopyOfExtent = std::pair<Extent, wire::CopyId>;
 
 // The donors that an extent would be lost with, in order. Unused places hold kMaxDonors.
@@ -45,18 +46,20 @@ using DonorSet = std::array<DonorIndex, kMaxCopies>;
 
 struct ExtentTotals {
   uint64_t committed = 0;
-  uint64_t single_copy = 0;  // Committed, and not safe.
-  uint64_t sourceless = 0;   // Those of them with no complete copy up. Any absent donor may have a stray.
-  uint64_t unchecked = 0;    // With such a copy on a donor that is up.
+  uint64_t single_copy = 0;    // Committed, and not safe.
+  uint64_t sourceless = 0;     // Those of them with no complete copy up. Any absent donor may have a stray.
+  uint64_t unchecked = 0;      // With such a copy on a donor that is up.
+  uint64_t missing_third = 0;  // Should have three complete copies, and have fewer.
   std::map<DonorIndex, uint64_t> sole_copies;  // Those that are known to depend on this donor.
   std::map<DonorSet, uint64_t> by_donors;
 };
 
 // Where one partition's extents are, judged against its own snapshot of the fleet.
 //
-// A write goes to every granted copy on a donor that is up, and counts once all of them, in at least two
-// failure domains, have acknowledged it. A copy that was left out is incomplete until a sync says otherwise.
-// Every change puts the extent in `changed`, for Repair to look at.
+// A write goes to every granted copy on a donor that is up, and counts once all of them have acknowledged it.
+// They must span as many failure domains as the process wants copies, or two if no more can be had. A copy
+// that was left out is incomplete until a sync says otherwise. Every change puts the extent in `changed`, for
+// Repair to look at.
 //
 // Donors cannot open the pages that they pull, so two copies may both rest on one donor's word. A page of a
 // copy is *unread* if that may be so, until the host has read it there. No other copy is freed meanwhile.
@@ -79,7 +82,8 @@ class ExtentMap {
 
   ProcessGroups& groups() { return groups_; }
 
-  // Fixed while any extent is open.
+  // These two are fixed while any extent is open.
+  [[nodiscard]] size_t wanted() const { return record_.copies(); }
   [[nodiscard]] uint64_t first_ticket() const { return record_.first_ticket(); }
 
   // An extent is open from its first grant, and committed once a whole call has succeeded.
@@ -94,7 +98,7 @@ class ExtentMap {
   [[nodiscard]] Copies copies(Extent extent) const;
   [[nodiscard]] const Copy* find(Extent extent, wire::CopyId id) const;
   [[nodiscard]] size_t slot_of(Extent extent, wire::CopyId id) const;  // kMaxCopies if there is none.
-  // Empty unless they span two failure domains. Late and ailing donors are left out if the rest do.
+  // Empty unless they span enough failure domains. Late and ailing donors are left out if the rest do.
   [[nodiscard]] Copies write_targets(Extent extent) const;
   // The granted copies, likeliest to answer first.
   [[nodiscard]] Copies read_order(Extent extent) const;
@@ -103,10 +107,17 @@ class ExtentMap {
   [[nodiscard]] CopyRef first_to_read(Extent extent) const;
   void anticipate(Extent extent) const { __builtin_prefetch(&states()[extent].committed); }
   // Two complete copies are up, in different failure domains.
-  [[nodiscard]] bool safe(Extent extent) const;
-  // Safe, with no third copy.
-  [[nodiscard]] bool settled(Extent extent) const { return safe(extent) && copies(extent).size() == 2; }
-  [[nodiscard]] bool span_two_domains(const Copies& copies) const;
+  [[nodiscard]] bool safe(Extent extent) const { return complete_domains(extent) >= kLeastCopies; }
+  // The same, of as many as are wanted.
+  [[nodiscard]] bool whole(Extent extent) const { return complete_domains(extent) >= wanted(); }
+  // Whole, with no further copy.
+  [[nodiscard]] bool settled(Extent extent) const {
+    return whole(extent) && copies(extent).size() == wanted();
+  }
+  [[nodiscard]] size_t domains_of(const Copies& copies) const;
+  [[nodiscard]] bool shares_domain(const Copy& copy, std::span<const Copy> others) const;
+  // Whether writes need only two domains, because no sound donor can take a further copy.
+  void make_do(Extent extent, bool makes_do);
   [[nodiscard]] bool any_avoided(const Copies& copies) const;
 
   // A *spare* has no slot: it is a source for syncs and no more. Only its donor keeps it on record, so the
@@ -114,11 +125,12 @@ class ExtentMap {
   void adopt_spares(Extent extent);
   [[nodiscard]] Copies spares(Extent extent) const;
   bool take_news_of_stray(Extent extent) { return std::exchange(states()[extent].has_new_stray, false); }
-  // Sees to it that a slot is free, and leaves `keeper` in its own. No page has fewer copies for that.
-  void make_way(Extent extent, const Copy* keeper);
-  // Gives up the other copies and the spares. These two must be complete. False if that has to wait until
-  // they have been checked and read back.
-  bool keep_only(Extent extent, const Copy& one, const Copy& other);
+  // Sees to it that a slot is free, and leaves the `keepers` in theirs. No page has fewer copies for that.
+  void make_way(Extent extent, const Copies& keepers);
+  // Gives up the other copies and the spares. If `kept` are fewer than are wanted, it gives up only those in
+  // their domains. They must be complete. False if that has to wait until they have been checked and read
+  // back.
+  bool keep_only(Extent extent, const Copies& kept);
 
   // A clone is `unchecked` if its original is.
   void add(Extent extent, CopyRef copy, bool unchecked = false);
@@ -149,7 +161,7 @@ class ExtentMap {
   [[nodiscard]] wire::CopyId leaving(Extent extent) const { return states()[extent].leaving; }
   void set_leaving(Extent extent, wire::CopyId id) { states()[extent].leaving = id; }
 
-  // Somebody waits, so the grace period does not apply. Lasts until the extent is safe.
+  // Somebody waits, so the grace period does not apply. Lasts until the extent is whole.
   enum class Waiter : uint8_t { write = 1, read = 2 };
   void note_waiter(Extent extent, Waiter waiter);
   [[nodiscard]] bool waited_for(Extent extent, Waiter waiter) const;
@@ -168,6 +180,8 @@ class ExtentMap {
     bool single;
     bool sourceless;
     bool unchecked;
+    bool missing_third;
+    uint8_t out_of_reach;  // See ThirdCopies.
     uint8_t sole_count;
     std::array<DonorIndex, kMaxCopies> sole;
     DonorSet donors;
@@ -181,6 +195,7 @@ class ExtentMap {
     bool committed;
     bool changed;
     bool has_new_stray;
+    bool makes_do;
     uint8_t waiters;
   };
 
@@ -195,6 +210,8 @@ class ExtentMap {
   void catch_up(Extent extent, const FleetView& before);
   [[nodiscard]] bool is_undermined(Extent extent, const Copy& copy) const;
   [[nodiscard]] Copies copies_up(Extent extent) const;
+  [[nodiscard]] size_t complete_domains(Extent extent) const;
+  [[nodiscard]] size_t domains_for_write(Extent extent) const;
   [[nodiscard]] int penalty_for_reading(const Copy& copy) const;
   void publish_best(Extent extent);
   [[nodiscard]] Exposure exposure_of(Extent extent) const;
@@ -204,9 +221,10 @@ class ExtentMap {
   [[nodiscard]] bool may_share_pages(Extent extent, uint64_t ticket) const;
   void doubt(Extent extent, wire::CopyId id);
   bool take_strays();
+  void drop_spare(Extent extent, CopyRef spare);
   void enter(Extent extent, const Copy& copy);
   CopyRef vacate(Extent extent, wire::CopyId id);
-  void give_up(Extent extent, CopyRef copy, const Copy& one, const Copy& other);
+  void give_up(Extent extent, CopyRef copy, const Copies& kept);
   bool give_up_stranded(Extent extent);
   void rely_on_all(Extent extent);
 
@@ -217,6 +235,7 @@ class ExtentMap {
   absl::btree_set<Extent> open_;
   std::deque<Extent> changed_;  // An entry is stale if its extent's flag is clear.
   ExtentTotals totals_;
+  int64_t out_of_reach_ = 0;
   std::multimap<Extent, CopyRef> spares_;
   std::map<CopyOfExtent, PageSet> unread_;  // Of copies that have some, but not all.
   absl::btree_set<CopyOfExtent> to_read_back_;

@@ -86,7 +86,7 @@ TEST_F(ExtentMapTest, ANewCopyOnAForgerCountsOnlyOnceItIsReadBack) {
 
 TEST_F(ExtentMapTest, AThirdCopyStaysUntilTheOthersAreChecked) {
   add_copy(0, 2);
-  const auto keep_two = [&] { return map_.keep_only(0, map_.copies(0)[0], map_.copies(0)[1]); };
+  const auto keep_two = [&] { return map_.keep_only(0, {map_.copies(0)[0], map_.copies(0)[1]}); };
   map_.set_audited(0, map_.copies(0)[0].id(), wire::Depth::labels);
   EXPECT_TRUE(map_.safe(0));
   EXPECT_FALSE(keep_two());

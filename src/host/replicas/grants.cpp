@@ -2,30 +2,32 @@
 
 namespace farfence::host {
 
-channel::Refusal Grants::add_copy(Extent extent, const Copy* partner, Ceiling ceiling, Instant now) {
-  return place(extent, partner, {.ceiling = ceiling}, now);
+channel::Refusal Grants::add_copy(Extent extent, const Copies& partners, Ceiling ceiling, Instant now) {
+  return place(extent, partners, {.ceiling = ceiling}, now);
 }
 
-channel::Refusal Grants::add_spare_copy(Extent extent, const Copy& partner, Ceiling ceiling, Instant now) {
-  return place(extent, &partner, {.ceiling = ceiling, .sound_only = true}, now);
+channel::Refusal Grants::add_spare_copy(Extent extent, const Copies& partners, Ceiling ceiling, Instant now) {
+  return place(extent, partners, {.ceiling = ceiling, .sound_only = true}, now);
 }
 
-channel::Refusal Grants::add_moved_copy(Extent extent, const Copy& partner, const Move& move, Instant now) {
-  return place(extent, &partner, {.ceiling = move.ceiling, .sound_only = true, .only = move.to}, now);
+channel::Refusal Grants::add_moved_copy(Extent extent, const Copies& partners, const Move& move,
+                                        Instant now) {
+  return place(extent, partners, {.ceiling = move.ceiling, .sound_only = true, .only = move.to}, now);
 }
 
-channel::Refusal Grants::place(Extent extent, const Copy* partner, PlacementRequest request, Instant now) {
+channel::Refusal Grants::place(Extent extent, const Copies& partners, PlacementRequest request, Instant now) {
   absl::InlinedVector<DonorIndex, kMaxCopies> holders;
   for (const Copy& copy : map_.copies(extent)) holders.push_back(copy.donor());
   request.holders = holders;
   std::vector<DonorIndex> cut_off;
-  if (partner != nullptr) {
-    request.other_domain = map_.view()[partner->donor()].domain;
-    request.cut_off = cut_off = fleet_.placer.cut_off_from(partner->donor(), now);
+  for (const Copy& partner : partners) {
+    request.other_domains.push_back(map_.view()[partner.donor()].domain);
+    std::ranges::copy(fleet_.placer.cut_off_from(partner.donor(), now), std::back_inserter(cut_off));
   }
+  request.cut_off = cut_off;
   const auto placed = fleet_.placer.place_copy(request, map_.groups().of(extent), now);
   if (!placed) return placed.error();
-  map_.make_way(extent, partner);
+  map_.make_way(extent, partners);
   ask(extent, *placed, request.ceiling);
   return channel::Refusal::none;
 }

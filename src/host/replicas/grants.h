@@ -13,11 +13,11 @@ class Grants {
  public:
   Grants(ExtentMap& map, Fleet& fleet) : map_(map), fleet_(fleet) {}
 
-  // Adds a copy that pairs with `partner`, on a donor of the fleet's choosing.
-  channel::Refusal add_copy(Extent extent, const Copy* partner, Ceiling ceiling, Instant now);
+  // Adds a copy in another domain than its `partners`, on a donor of the fleet's choosing.
+  channel::Refusal add_copy(Extent extent, const Copies& partners, Ceiling ceiling, Instant now);
   // The same for an extent that can do without it, so only on a sound donor.
-  channel::Refusal add_spare_copy(Extent extent, const Copy& partner, Ceiling ceiling, Instant now);
-  channel::Refusal add_moved_copy(Extent extent, const Copy& partner, const Move& move, Instant now);
+  channel::Refusal add_spare_copy(Extent extent, const Copies& partners, Ceiling ceiling, Instant now);
+  channel::Refusal add_moved_copy(Extent extent, const Copies& partners, const Move& move, Instant now);
   void add_copy_on(Extent extent, DonorIndex donor, Ceiling ceiling);
   // Adds a copy that starts as a snapshot of another process's copy, on the same donor.
   void add_clone(Extent extent, const Copy& original, Ceiling ceiling);
@@ -43,7 +43,7 @@ class Grants {
     bool put_off = false;
   };
 
-  channel::Refusal place(Extent extent, const Copy* partner, PlacementRequest request, Instant now);
+  channel::Refusal place(Extent extent, const Copies& partners, PlacementRequest request, Instant now);
   void ask(Extent extent, CopyRef copy, Ceiling ceiling, const Copy& original = {});
 
   ExtentMap& map_;

@@ -1,6 +1,7 @@
 #include "host/replicas/repair.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace farfence::host {
 namespace {
@@ -20,9 +21,9 @@ constexpr Duration kRetry = 200ms;
 constexpr Duration kSyncPatience = 30ms;
 constexpr Duration kLongestSyncPatience = 500ms;
 
-Extent next_in_ring(const absl::btree_set<Extent>& extents, Extent last) {
-  const auto next = extents.upper_bound(last);
-  return next == extents.end() ? *extents.begin() : *next;
+// Whether they are at least two, and none has yet to be filled.
+bool are_complete(const Copies& kept) {
+  return kept.size() >= kLeastCopies && std::ranges::all_of(kept, &Copy::complete);
 }
 
 }  // namespace
@@ -33,11 +34,14 @@ Repair::~Repair() {
 
 Instant Repair::run(Outgoing& outgoing, Instant now) {
   ceiling_without_source_.reset();
+  ceiling_for_third_.reset();
   if (now >= retry_at_) {
-    retry_at_ = kNever;
     shortage_ = Refusal::none;
     ++turn_;
     for (const Extent extent : std::exchange(parked_, {})) map_.note_change(extent);
+    for (size_t left = kChangesAtOnce; left != 0 && !parked_thirds_.empty(); --left)
+      map_.note_change(parked_thirds_.take());
+    retry_at_ = parked_thirds_.empty() ? kNever : now + kRetry;
   }
   for (size_t left = kChangesAtOnce; left != 0; --left) {
     const std::optional<Extent> extent = map_.take_changed();
@@ -51,21 +55,32 @@ Instant Repair::run(Outgoing& outgoing, Instant now) {
   if (std::exchange(balance_round_, fleet_.balancer.round()) != balance_round_) start_moves(now);
   const Instant next = std::min({retry_at_, audits_.send(outgoing, now), send_syncs(outgoing, now)});
   if (map_.has_changed() || (room_for_grants && !queued_unwritten_.empty())) return now;
-  return queued_.empty() && queued_unwritten_.empty() ? next : std::min(next, now + kQueuePoll);
+  return queued_.empty() && queued_thirds_.empty() && queued_unwritten_.empty()
+             ? next
+             : std::min(next, now + kQueuePoll);
 }
 
+// Third copies never stop altogether, since another process's repairs may be stuck.
 void Repair::start_jobs(Instant now) {
-  // Donors make moves wait for repairs, so no repair may wait for a move.
-  const auto is_repair = [&](const auto& entry) { return rank_of(entry.first) != wire::SyncRank::move; };
-  while (now >= rest_until_ && !queued_.empty() && std::ranges::count_if(jobs_, is_repair) < kJobsAtOnce &&
-         fleet_.repairs.begin()) {
-    last_started_ = next_in_ring(queued_, last_started_);
-    jobs_[last_started_].counted = true;
-    reconcile(last_started_, now);
+  start_jobs(queued_, fleet_.repairs, wire::SyncRank::repair, kJobsAtOnce, now);
+  start_jobs(queued_thirds_, fleet_.repairs.thirds, wire::SyncRank::third,
+             fleet_.repairs.idle() ? kJobsAtOnce : 1, now);
+}
+
+// Until the process has the `most` of that rank or a better one. Donors make the others wait for those.
+void Repair::start_jobs(ExtentRing& queue, JobBound& bound, wire::SyncRank rank, ptrdiff_t most,
+                        Instant now) {
+  const auto counts = [&](const auto& entry) { return rank_of(entry.first) <= rank; };
+  while (now >= rest_until_ && !queue.empty() && std::ranges::count_if(jobs_, counts) < most &&
+         bound.begin()) {
+    const Extent extent = queue.take();
+    jobs_[extent].counted = &bound;
+    reconcile(extent, now);
   }
 }
 
-// The copies to end up with: at most two, in different domains, on donors that are up and staying.
+// The copies to end up with: at most as many as are wanted, in different domains, on donors that are up and
+// staying.
 Copies Repair::keepers(Extent extent) const {
   Copies candidates = map_.copies(extent);
   const wire::CopyId leaving = map_.leaving(extent);
@@ -76,19 +91,24 @@ Copies Repair::keepers(Extent extent) const {
   Copies kept;
   for (const Copy& copy : candidates) {
     const DonorView& donor = map_.view()[copy.donor()];
-    if (!donor.up() || donor.draining || kept.size() == 2) continue;
-    if (kept.empty() || map_.view()[kept[0].donor()].domain != donor.domain) kept.push_back(copy);
+    if (!donor.up() || donor.draining || kept.size() == map_.wanted()) continue;
+    if (!map_.shares_domain(copy, kept)) kept.push_back(copy);
   }
   return kept;
 }
 
 Copies Repair::to_complete(Extent extent) const {
   const Copies kept = keepers(extent);
-  return kept.size() == 2 ? kept : map_.copies(extent);
+  return kept.size() >= (are_complete(kept) ? map_.wanted() : kLeastCopies) ? kept : map_.copies(extent);
+}
+
+bool Repair::lacks_only_third(Extent extent) const {
+  return map_.wanted() > kLeastCopies && map_.safe(extent) && !map_.whole(extent);
 }
 
 void Repair::reconcile(Extent extent, Instant now) {
   queued_.erase(extent);
+  queued_thirds_.erase(extent);
   queued_unwritten_.erase(extent);
   if (!map_.committed(extent)) return finish(extent);
   if (map_.take_news_of_stray(extent) && pages_.revive(extent)) {
@@ -98,37 +118,50 @@ void Repair::reconcile(Extent extent, Instant now) {
   map_.adopt_spares(extent);
   relieve(extent, now);
   audits_.consider(extent);
-  const Copies copies = map_.copies(extent);
   const Copies kept = keepers(extent);
-  if (std::ranges::count(kept, true, &Copy::complete) == 2) {
+  if (kept.size() == map_.wanted() && are_complete(kept)) {
     const wire::CopyId leaving = map_.leaving(extent);
     map_.clear_waiters(extent);
+    if (!map_.any_avoided(kept)) map_.make_do(extent, false);
     finish(extent);
-    if (!map_.keep_only(extent, kept[0], kept[1])) map_.set_leaving(extent, leaving);
+    if (!map_.keep_only(extent, kept)) map_.set_leaving(extent, leaving);
     return;
   }
+  if (are_complete(kept)) {
+    inquest_.close(extent);
+    map_.keep_only(extent, kept);
+  }
+  const Copies copies = map_.copies(extent);
   for (const Copy& copy : copies) {
     if (copy.forgery != Forgery::none && map_.view()[copy.donor()].up())
       map_.ask_for_read_back(extent, copy.id());
   }
   if (map_.written(extent) && std::ranges::none_of(copies, &Copy::granted)) lose_all(extent, now);
 
-  // A write needs only a second place to go. The copying can wait to see whether the donor comes back.
-  if (map_.waited_for(extent, Waiter::write) && map_.write_targets(extent).empty()) add_copies(extent, now);
+  // A write needs only places to go. The copying can wait to see whether the donor comes back.
+  if (map_.waited_for(extent, Waiter::write) && map_.write_targets(extent).empty())
+    add_copies(extent, map_.wanted(), now);
   const bool urgent = map_.waited_for(extent, Waiter::read);
   const bool in_grace = std::ranges::any_of(copies, [&](const Copy& copy) {
     const DonorView& donor = map_.view()[copy.donor()];
     return donor.health == Health::silent || donor.expected || (donor.up() && donor.late);
   });
   if ((in_grace || std::ranges::any_of(kept, &Copy::doubted)) && !urgent) return end_job(extent);
+  const bool can_wait = !urgent && lacks_only_third(extent);
+  if (can_wait && jobs_.contains(extent) && jobs_[extent].counted == &fleet_.repairs && !jobs_[extent].sync)
+    end_job(extent);
   if (urgent || jobs_.contains(extent)) return advance(extent, jobs_[extent], now);
-  (map_.written(extent) ? queued_ : queued_unwritten_).insert(extent);
+  if (!map_.written(extent)) {
+    queued_unwritten_.insert(extent);
+  } else {
+    (can_wait ? queued_thirds_ : queued_).insert(extent);
+  }
 }
 
 // With nothing to copy, a grant makes a copy complete. So these take no job, and go many to a message.
 void Repair::regrant(Extent extent, Instant now) {
   if (!map_.committed(extent) || map_.written(extent)) return reconcile(extent, now);
-  add_copies(extent, now);
+  add_next_copies(extent, now);
   for (const Copy& copy : map_.copies(extent)) {
     if (copy.granted && !copy.complete && map_.view()[copy.donor()].up())
       grants_.confirm(extent, copy, ceiling_without_source());
@@ -139,10 +172,17 @@ void Repair::regrant(Extent extent, Instant now) {
 void Repair::relieve(Extent extent, Instant now) {
   if (!map_.any_avoided(map_.copies(extent))) return;
   const Copies kept = keepers(extent);
-  if (kept.size() != 2 || !map_.any_avoided(kept)) return;
-  const bool to_be_filled = !kept[1].complete && map_.view()[kept[1].donor()].ailing();
-  if (to_be_filled || map_.waited_for(extent, Waiter::write))
-    grants_.add_spare_copy(extent, kept[0], wire::kFullCeiling, now);
+  if (kept.size() < kLeastCopies) return;
+  bool refused = false;
+  for (const Copy& copy : kept | std::views::reverse) {
+    const DonorView& donor = map_.view()[copy.donor()];
+    const bool to_be_filled = !copy.complete && donor.ailing();
+    if (!donor.avoided() || !(to_be_filled || map_.waited_for(extent, Waiter::write))) break;
+    const Copies partners = all_but(kept, copy.id());
+    if (grants_.add_spare_copy(extent, partners, ceiling_beside(partners), now) == Refusal::none) return;
+    refused = true;
+  }
+  if (refused) map_.make_do(extent, true);
 }
 
 // A host that was forgotten has nothing left to repair, and must not take the room that is kept for that.
@@ -153,14 +193,27 @@ Ceiling Repair::ceiling_without_source() {
   return *ceiling_without_source_;
 }
 
-void Repair::add_copies(Extent extent, Instant now) {
+Ceiling Repair::ceiling_beside(const Copies& partners) {
+  if (partners.size() < kLeastCopies) return wire::kFullCeiling;
+  if (!ceiling_for_third_) ceiling_for_third_ = fleet_.room.ceiling_for_third();
+  return *ceiling_for_third_;
+}
+
+// A third copy waits until the second is complete. So it takes the slot of no complete copy that still
+// counts.
+void Repair::add_next_copies(Extent extent, Instant now) {
+  add_copies(extent, are_complete(keepers(extent)) ? map_.wanted() : kLeastCopies, now);
+}
+
+void Repair::add_copies(Extent extent, size_t count, Instant now) {
   const bool has_source = std::ranges::any_of(
       map_.copies(extent), [&](const Copy& copy) { return copy.complete && map_.view()[copy.donor()].up(); });
-  for (Copies kept = keepers(extent); kept.size() < 2; kept = keepers(extent)) {
-    const Ceiling ceiling = has_source ? wire::kFullCeiling : ceiling_without_source();
-    const Refusal refusal = grants_.add_copy(extent, kept.empty() ? nullptr : kept.data(), ceiling, now);
+  for (Copies kept = keepers(extent); kept.size() < count; kept = keepers(extent)) {
+    const Ceiling ceiling = has_source ? ceiling_beside(kept) : ceiling_without_source();
+    const Refusal refusal = grants_.add_copy(extent, kept, ceiling, now);
     if (refusal != Refusal::none) {
       shortage_ = refusal;
+      if (kept.size() >= kLeastCopies) map_.make_do(extent, true);
       return retry_later(extent, now);
     }
   }
@@ -176,25 +229,25 @@ void Repair::start_moves(Instant now) {
   }
 }
 
-// A move only adds a third copy. If its job ends early for any reason, that copy is the one too many.
+// A move only adds a copy. If its job ends early for any reason, that copy is the one too many.
 void Repair::start_move(Extent extent, std::vector<Move>& moves, Instant now) {
   const Copies copies = map_.copies(extent);
-  if (copies.size() != 2) return;
+  if (copies.size() != map_.wanted()) return;
   const auto domain_of = [&](const Copy& copy) { return map_.view()[copy.donor()].domain; };
   const auto move = std::ranges::find_if(moves, [&](const Move& offer) {
     return std::ranges::count(copies, offer.from, &Copy::donor) != 0 &&
            std::ranges::count(copies, offer.only_room, domain_of) == 0 &&
            (!offer.group || offer.group.get() == &map_.groups().of(extent));
   });
-  if (move == moves.end() || !map_.committed(extent) || !map_.safe(extent) || jobs_.contains(extent)) return;
+  if (move == moves.end() || !map_.committed(extent) || !map_.whole(extent) || jobs_.contains(extent)) return;
   const Move taken = *move;
   moves.erase(move);
-  const size_t leaving = copies[0].donor() == taken.from ? 0 : 1;
+  const wire::CopyId leaving = std::ranges::find(copies, taken.from, &Copy::donor)->id();
   if (fleet_.balancer.claim_move(taken) &&
-      grants_.add_moved_copy(extent, copies[1 - leaving], taken, now) == Refusal::none) {
+      grants_.add_moved_copy(extent, all_but(copies, leaving), taken, now) == Refusal::none) {
     queued_.erase(extent);  // Or its job would be counted twice.
-    jobs_[extent] = {.counted = fleet_.repairs.begin()};
-    map_.set_leaving(extent, copies[leaving].id());
+    jobs_[extent] = {.counted = fleet_.repairs.begin() ? &fleet_.repairs : nullptr};
+    map_.set_leaving(extent, leaving);
   }
 }
 
@@ -205,7 +258,7 @@ void Repair::advance(Extent extent, Job& job, Instant now) {
     return;
   }
   job.sync.reset();
-  add_copies(extent, now);
+  add_next_copies(extent, now);
 
   Copies lagging;
   for (const Copy& copy : to_complete(extent)) {
@@ -241,6 +294,7 @@ void Repair::start_sync(Extent extent, const Copy& target, Job& job, Instant now
 
 wire::SyncRank Repair::rank_of(Extent extent) const {
   if (map_.waited_for(extent, Waiter::read)) return wire::SyncRank::awaited;
+  if (lacks_only_third(extent)) return wire::SyncRank::third;
   return map_.safe(extent) ? wire::SyncRank::move : wire::SyncRank::repair;
 }
 
@@ -305,7 +359,7 @@ void Repair::finish_sync(Extent extent, const Sync& sync, const wire::SyncResult
     return map_.set_audited(extent, target, sync.request.depth);
   }
   // Other processes poll for a job. One whose syncs keep failing would never leave them any.
-  if (fleet_.repairs.at_bound()) rest_until_ = now + 2 * kQueuePoll;
+  if (fleet_.repairs.at_bound() || fleet_.repairs.thirds.at_bound()) rest_until_ = now + 2 * kQueuePoll;
   end_job(extent);
   retry_later(extent, now);
   if (result.conclusive == 0) {
@@ -328,7 +382,11 @@ void Repair::find_detour(Extent extent, wire::CopyId stranded, Instant now) {
   const Copy& source = copies.front();
   if (!source.complete || !map_.view()[source.donor()].up()) return;
   fleet_.placer.note_cut(source.donor(), map_.find(extent, stranded)->donor(), now);
-  grants_.add_copy(extent, &source, wire::kFullCeiling, now);
+  Copies partners = keepers(extent);
+  partners.erase(std::ranges::remove(partners, false, &Copy::complete).begin(), partners.end());
+  if (partners.size() == map_.wanted()) return;
+  if (partners.empty()) partners.push_back(source);
+  grants_.add_copy(extent, partners, ceiling_beside(partners), now);
 }
 
 void Repair::lose_all(Extent extent, Instant now) {
@@ -350,11 +408,15 @@ void Repair::finish(Extent extent) {
 void Repair::end_job(Extent extent) {
   map_.set_leaving(extent, 0);
   const auto job = jobs_.extract(extent);
-  if (job && job.mapped().counted) fleet_.repairs.end();
+  if (job && job.mapped().counted != nullptr) job.mapped().counted->end();
 }
 
 void Repair::retry_later(Extent extent, Instant now) {
-  parked_.insert(extent);
+  if (rank_of(extent) == wire::SyncRank::third) {
+    parked_thirds_.insert(extent);
+  } else {
+    parked_.insert(extent);
+  }
   retry_at_ = std::min(retry_at_, now + kRetry);
 }
 

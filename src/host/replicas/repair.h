@@ -4,14 +4,16 @@
 #include <memory>
 
 #include "host/replicas/audits.h"
+#include "host/replicas/extent_ring.h"
 #include "host/replicas/grants.h"
 #include "host/replicas/inquest.h"
 
 namespace farfence::host {
 
-// Closes the gap between the copies that each committed extent has and the two that it should have.
+// Closes the gap between the copies that each committed extent has and those that it should have.
 // A failure only changes the map; this loop sees the shortfall, so a second failure needs no special path.
-// No copy is given up before two others are complete and checked.
+// No copy is given up before those that replace it are complete and checked. Second copies come before third
+// ones, for jobs, for room and on the links.
 class Repair {
  public:
   Repair(ExtentMap& map, Grants& grants, Fleet& fleet, StoredPages& pages)
@@ -39,7 +41,7 @@ class Repair {
     [[nodiscard]] DonorIndex donor() const { return question.target.donor; }
   };
   struct Job {
-    bool counted = false;  // Against the host's bound.
+    JobBound* counted = nullptr;  // Against this.
     std::unique_ptr<Sync> sync;
   };
 
@@ -48,9 +50,13 @@ class Repair {
   [[nodiscard]] Copies keepers(Extent extent) const;
   [[nodiscard]] Copies to_complete(Extent extent) const;
   void relieve(Extent extent, Instant now);
+  [[nodiscard]] bool lacks_only_third(Extent extent) const;
   Ceiling ceiling_without_source();
-  void add_copies(Extent extent, Instant now);
+  Ceiling ceiling_beside(const Copies& partners);
+  void add_copies(Extent extent, size_t count, Instant now);
+  void add_next_copies(Extent extent, Instant now);
   void start_jobs(Instant now);
+  void start_jobs(ExtentRing& queue, JobBound& bound, wire::SyncRank rank, ptrdiff_t most, Instant now);
   void start_moves(Instant now);
   void start_move(Extent extent, std::vector<Move>& moves, Instant now);
   void advance(Extent extent, Job& job, Instant now);
@@ -73,12 +79,15 @@ class Repair {
   Audits audits_{map_, fleet_, pages_};
 
   std::map<Extent, Job> jobs_;
-  absl::btree_set<Extent> queued_;            // For a job.
-  Extent last_started_ = 0;                   // Jobs go round, so extents that keep coming back starve none.
+  ExtentRing queued_;                         // For a job.
+  ExtentRing queued_thirds_;                  // Likewise.
   Instant rest_until_{};                      // No job starts before.
   absl::btree_set<Extent> queued_unwritten_;  // For their turn to ask for grants.
   absl::btree_set<Extent> parked_;            // Until retry_at_.
-  std::optional<Ceiling> ceiling_without_source_;  // Found at most once for each run.
+  ExtentRing parked_thirds_;                  // They may wait for days, so only some are tried each time.
+  // These two are found at most once for each run.
+  std::optional<Ceiling> ceiling_without_source_;
+  std::optional<Ceiling> ceiling_for_third_;
   Instant retry_at_ = kNever;
   uint64_t turn_ = 0;
   uint64_t balance_round_ = 0;

@@ -73,7 +73,7 @@ struct CopyRef {
   bool operator==(const CopyRef&) const = default;
 };
 
-inline constexpr size_t kMaxCopies = wire::kMaxSources + 1;
+inline constexpr size_t kMaxCopies = wire::kMaxSources + 1;  // At one time, complete or not.
 
 struct alignas(64) ExtentRecord {
   std::atomic<bool> committed;
@@ -106,8 +106,9 @@ struct PartitionRecord {
   ClientRecord client;
   // As the host's, but only while the process lives.
   alignas(1024) std::atomic<channel::Features> needs;
-  Key key;                       // Children of fork inherit the key and the ticket.
+  Key key;                       // Children of fork inherit these three.
   uint64_t ticket;               // A secret from which its extents' tickets derive.
+  uint64_t extra_copies;         // Of each extent, beyond the least.
   uint64_t fork;                 // Tells it from its relatives. Zero unless it is a child.
   std::atomic<Instant> calm_at;  // No wait that is still going on began before this. Zero until it is known.
   // These two show up a file that was overwritten by a backup: this one, or the host's.
@@ -122,8 +123,9 @@ struct PartitionRecord {
   // The latest version that was sent. Zero: the page reads as zeros unless it is mapped or in the outbox.
   alignas(kPageBytes) std::array<std::atomic<wire::Version>, kArenaPages> versions;
 
+  [[nodiscard]] size_t copies() const { return kLeastCopies + extra_copies; }
   [[nodiscard]] uint64_t first_ticket() const {
-    return (ticket / wire::kTicketsOfProcess + fork + 1) * wire::kTicketsOfProcess;
+    return (ticket / wire::kTicketsOfProcess + fork + 1) * wire::kTicketsOfProcess + extra_copies;
   }
 };
 

@@ -46,6 +46,8 @@ tl::expected<std::shared_ptr<Run>, Refused> Admission::join(const channel::Hello
 tl::expected<std::shared_ptr<Run>, Refused> Admission::found(const channel::Hello& hello, uint32_t user,
                                                              int pid) {
   if (hello.spec.run_class > channel::Class::batch) return refuse(Refusal::invalid, "unknown class");
+  if (hello.spec.copies != 0 && (hello.spec.copies < kLeastCopies || hello.spec.copies > kMostCopies))
+    return refuse(Refusal::invalid, fmt::format("a run can keep 2 or 3 copies, not {}", hello.spec.copies));
   FARFENCE_TRY(check_paging_rate(hello.spec).map_error(as(Refusal::invalid)));
   const auto founder = Task::process(pid).map_error(as(Refusal::host));
   FARFENCE_TRY(founder);
@@ -66,6 +68,7 @@ tl::expected<std::shared_ptr<Run>, Refused> Admission::open(RunRecord record) {
     return refuse(Refusal::limit,
                   fmt::format("that name has a standing reservation, which is for user {}", standing->user));
   }
+  if (standing != nullptr) record.spec.copies = std::max(record.spec.copies, standing->copies);
   record.has_standing = standing != nullptr && runs_.is_standing_free(standing->name);
   const uint64_t own_bytes = record.has_standing ? 0 : record.spec.reserve_bytes;
   FARFENCE_TRY(check_user(record.owner, own_bytes, nullptr).map_error(as(Refusal::limit)));

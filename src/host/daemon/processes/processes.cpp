@@ -60,6 +60,7 @@ Result<std::shared_ptr<ServedProcess>> Processes::start_new(std::shared_ptr<Run>
   FARFENCE_TRY(replicas);
   (*replicas)->record.key = random_value<Key>();
   (*replicas)->record.ticket = random_value<uint64_t>() | 1;
+  (*replicas)->record.extra_copies = runs_.spec_of(*run).copies_wanted() - kLeastCopies;
   return ServedProcess::start(services_,
                               {.run = std::move(run),
                                .replicas = std::move(*replicas),

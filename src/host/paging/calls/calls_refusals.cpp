@@ -28,7 +28,10 @@ Refusal Calls::refuse(Call& call, Refusal refusal, std::string cause) {
 
 std::string Calls::reason_for(const Call& call, Refusal refusal) const {
   std::string cause = call.cause;
-  if (refusal == Refusal::replicas) cause = "donors in two failure domains cannot be reached";
+  if (refusal == Refusal::replicas) {
+    cause = fmt::format("donors in {} failure domains cannot be reached",
+                        context_.map.wanted() == kLeastCopies ? "two" : "three");
+  }
   if (refusal == Refusal::capacity && context_.fleet.room.has_ended_boots()) {
     cause =
         "the donors have no room left, and keep pages of hosts' ended boots; see `farfence free-ended-boots`";

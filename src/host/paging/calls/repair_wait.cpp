@@ -20,7 +20,9 @@ std::optional<Refusal> RepairWait::step(Instant now) {
 // Puts a few extents at a time ahead of other repairs, and returns whether all are safe.
 bool RepairWait::hasten_repair() {
   constexpr size_t kHastenedAtOnce = 16;
-  const auto safe = [&](Extent extent) { return map_.safe(extent) || !map_.open_extents().contains(extent); };
+  const auto safe = [&](Extent extent) {
+    return map_.whole(extent) || !map_.open_extents().contains(extent);
+  };
   const auto hastened = [&] {
     return std::ranges::subrange(unsafe_.begin(),
                                  unsafe_.begin() + std::min(unsafe_.size(), kHastenedAtOnce));

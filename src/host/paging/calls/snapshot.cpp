@@ -53,6 +53,7 @@ Snapshot::Snapshot(Context& context, Loader& loader, const Outbox& outbox, Evict
   stage_ = ForkStage::repairing;
   child_.replicas->record.key = context.replicas.record.key;
   child_.replicas->record.ticket = context.replicas.record.ticket;
+  child_.replicas->record.extra_copies = context.replicas.record.extra_copies;
 }
 
 Snapshot::~Snapshot() {
@@ -91,7 +92,9 @@ std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Budget& budget, Instan
     stage_ = ForkStage::freezing;
   }
   if (!context_.surroundings.has_one_visitor() || context_.table.in_calls() != 0) return std::nullopt;
-  if (child_.replicas->map.totals().single_copy != 0) return on_clones_missing(now);
+  if (const ExtentTotals clones = child_.replicas->map.totals();
+      clones.single_copy + clones.missing_third != 0)
+    return on_clones_missing(now);
   stage_ = ForkStage::frozen;
   frozen_at_ = now;
   return Refusal::none;
@@ -106,7 +109,7 @@ ExtentTotals Snapshot::clone_totals() {
 bool Snapshot::clones_are_safe() {
   ExtentMap& clones = child_.replicas->map;
   clones.refresh();
-  return std::ranges::all_of(clones.open_extents(), [&](Extent extent) { return clones.safe(extent); });
+  return std::ranges::all_of(clones.open_extents(), [&](Extent extent) { return clones.whole(extent); });
 }
 
 bool Snapshot::clones_hold_up_a_drain() {
@@ -145,11 +148,12 @@ std::optional<Refusal> Snapshot::clone(Outgoing& outgoing, Budget& budget, Insta
   grants.send(outgoing, now);
   if (budget.ran_out()) return std::nullopt;
   if (!grants.idle()) return await_clones(now);
-  if (count != 0 && clones.totals().committed == 0 && !context_.fleet.room.leaves_room_for_repair(count))
+  if (count != 0 && clones.totals().committed == 0 &&
+      !context_.fleet.room.leaves_room_for_repair(count, clones.wanted()))
     return on_clones_missing(now);
   for (const Extent extent : walk_on(budget, 1)) {
-    if (!context_.map.safe(extent)) return start_again(now);
-    if (!clones.safe(extent)) return on_clones_missing(now);
+    if (!context_.map.whole(extent)) return start_again(now);
+    if (!clones.whole(extent)) return on_clones_missing(now);
     clones.commit(extent);
   }
   return budget.ran_out() ? std::nullopt : std::optional(Refusal::none);
@@ -169,7 +173,7 @@ bool Snapshot::ask_for_clones(Budget& budget) {
     }
   }
   context_.map.refresh();
-  return std::ranges::all_of(extents, [&](Extent extent) { return context_.map.safe(extent); });
+  return std::ranges::all_of(extents, [&](Extent extent) { return context_.map.whole(extent); });
 }
 
 std::optional<Refusal> Snapshot::await_clones(Instant now) {
