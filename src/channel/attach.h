@@ -53,6 +53,8 @@ struct RunSpec {
   Features needs = 0;                   // A daemon or a library that lacks one could not keep these terms.
   uint64_t paging_bits_per_second = 0;  // Each way. Zero is no cap.
   uint64_t copies = 0;                  // Of each page. Zero is the least.
+  uint64_t headroom_bytes = 0;          // For pins, locks and children, beyond what every run has.
+  Name owner;                           // The program that is to own the reservation, if the user says.
   Spare<56> spare{};
 
   [[nodiscard]] size_t copies_wanted() const { return copies != 0 ? copies : kLeastCopies; }
@@ -72,7 +74,7 @@ struct Hello {
   Features features = 0;  // The library's.
   Release release;
   FixedText<320> reason;  // refused_exec
-  Spare<456> spare{};
+  Spare<384> spare{};
 };
 
 struct Ready {
@@ -94,7 +96,7 @@ struct Answer {
   Spare<244> spare{};
 };
 
-static_assert(sizeof(RunSpec) == 176 && sizeof(Hello) == 1024 && sizeof(Ready) == 512 &&
+static_assert(sizeof(RunSpec) == 248 && sizeof(Hello) == 1024 && sizeof(Ready) == 512 &&
               sizeof(Answer) == 512);
 
 }  // namespace farfence::channel

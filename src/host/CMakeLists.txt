@@ -81,8 +81,8 @@ add_library(farfence_host STATIC
   daemon/processes/client.cpp
   daemon/processes/ended_counts.cpp
   daemon/processes/later_features.cpp
-  daemon/processes/launchers.cpp
   daemon/processes/memory_cgroups.cpp
+  daemon/processes/owners.cpp
   daemon/processes/without_evictor.cpp
   daemon/processes/processes.cpp
   daemon/processes/processes_children.cpp
@@ -100,6 +100,6 @@ add_library(farfence_host STATIC
 target_link_libraries(farfence_host PUBLIC farfence_pager farfence_members farfence_net absl::strings)
 farfence_unit_test(refusal_log_test SOURCES daemon/refusal_log_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(ended_counts_test SOURCES daemon/processes/ended_counts_test.cpp LIBRARIES farfence_host)
-farfence_unit_test(memory_cgroups_test SOURCES daemon/processes/memory_cgroups_test.cpp LIBRARIES farfence_host)
+farfence_unit_test(memory_cgroups_test SOURCES daemon/processes/memory_cgroups_test.cpp daemon/processes/owners_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(spin_allowance_test SOURCES daemon/arena/crowding_test.cpp daemon/arena/spin_allowance_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(tender_test SOURCES daemon/processes/tender_test.cpp LIBRARIES farfence_host)

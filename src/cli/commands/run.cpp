@@ -38,6 +38,7 @@ channel::RunSpec spec_from(const Invocation& call) {
       .divide_reservation = static_cast<uint8_t>(settings.flag("divide-reservation")),
       .outlasts_exec = 1,
       .paging_bits_per_second = settings.get_or<uint64_t>("paging-rate", 0),
+      .owner = Name::from(settings.get_or<std::string>("owner", "")),
   };
   if (settings.has("class")) {
     spec.run_class = settings.get("class") == "latency" ? channel::Class::latency : channel::Class::batch;
@@ -56,6 +57,8 @@ channel::RunSpec spec_from(const Invocation& call) {
 Result<int> run(const Invocation& call) {
   if (call.program.empty())
     return stop(kExitUsage, "run needs a program: farfence run [OPTIONS] -- COMMAND...");
+  if (call.settings.has("owner") && call.settings.flag("divide-reservation"))
+    return stop(kExitUsage, "a divided reservation has no owner: give --owner or --divide-reservation");
   const auto socket = chosen_socket(call.settings);
   if (!socket) return stop(kExitRefused, socket.error());
   const auto failure = client::launch(*socket, spec_from(call), call.program);
@@ -86,6 +89,7 @@ Options share_options() {
 Command run_command() {
   const Options options{
       {"dir", Type::path, "A local cluster's directory"},
+      {"owner", Type::name, "The program that owns the reservation, or the first words of its command"},
       {"divide-reservation", Type::flag,
        "Its processes divide the reservation by need; otherwise one owns it"},
       choice_of("heap", "far|local", "With local, only what the program gets from libfarfence is far", "far"),

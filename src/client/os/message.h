@@ -15,12 +15,13 @@ namespace farfence::client {
 using Words = std::initializer_list<std::string_view>;
 
 // Words joined into a C string, and cut short if they do not fit.
-class Message {
+template <size_t kBytes>
+class BoundedText {
  public:
-  constexpr Message() = default;
-  explicit Message(Words words) { append(words); }
+  constexpr BoundedText() = default;
+  explicit BoundedText(Words words) { append(words); }
 
-  Message& append(Words words) {
+  BoundedText& append(Words words) {
     for (const std::string_view word : words) {
       const size_t fits = std::min(word.size(), chars_.size() - 1 - size_);
       std::copy_n(word.begin(), fits, chars_.begin() + size_);
@@ -33,9 +34,11 @@ class Message {
   [[nodiscard]] std::string_view view() const { return {chars_.data(), size_}; }
 
  private:
-  std::array<char, 512> chars_{};
+  std::array<char, kBytes> chars_{};
   size_t size_ = 0;
 };
+
+using Message = BoundedText<512>;
 
 // Of a failed system call's result.
 inline std::string_view cause_of(long result) {

@@ -16,8 +16,8 @@ using RunBytes = std::array<uint8_t, sizeof(Run)>;
 
 }  // namespace
 
-Message encode_invitation(const Invitation& invitation) {
-  Message entry({kRunVariable});
+EncodedInvitation encode_invitation(const Invitation& invitation) {
+  EncodedInvitation entry({kRunVariable});
   for (const uint8_t byte : std::bit_cast<RunBytes>(Run{invitation.hello.token, invitation.hello.spec})) {
     entry.append({{&kDigits[byte / 16], 1}, {&kDigits[byte % 16], 1}});
   }

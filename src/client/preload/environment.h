@@ -12,7 +12,10 @@ inline constexpr std::string_view kRunVariable = "FARFENCE_RUN=";
 inline constexpr std::string_view kPreloadVariable = "LD_PRELOAD=";
 
 // With the variable's name.
-Message encode_invitation(const Invitation& invitation);
+using EncodedInvitation =
+    BoundedText<kRunVariable.size() + 2 * (sizeof(channel::RunToken) + sizeof(channel::RunSpec)) +
+                sizeof(sockaddr_un)>;
+EncodedInvitation encode_invitation(const Invitation& invitation);
 std::optional<Invitation> decode_invitation(std::string_view entry);
 
 // Whether a value of LD_PRELOAD names the library.

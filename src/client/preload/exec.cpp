@@ -18,7 +18,7 @@ namespace {
 constexpr size_t kMaxBytesOnStack = 16 << 10;
 
 constinit const Invitation* own_invitation = nullptr;
-constinit Message own_run_entry;
+constinit EncodedInvitation own_run_entry;
 constinit const char* own_library = nullptr;
 
 // Which argument is the path. The two lists follow it.
@@ -142,7 +142,7 @@ long exec_in_run(long number, Arguments arguments, size_t list_at) {
 
 void prepare_for_exec(const Invitation& invitation, std::string_view run_entry, const char* library) {
   own_invitation = &invitation;
-  own_run_entry = Message({run_entry});
+  own_run_entry = EncodedInvitation({run_entry});
   own_library = library;
 }
 

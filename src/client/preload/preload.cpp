@@ -117,6 +117,7 @@ void make_heap_far(Attachment& attachment) {
 MaybeFailure attach_when_asked(const Invitation& programs) {
   Invitation chosen = runs_invitation.hello.spec.name.view().empty() ? programs : runs_invitation;
   chosen.hello.spec.divide_reservation = runs_invitation.hello.spec.divide_reservation;
+  chosen.hello.spec.owner = runs_invitation.hello.spec.owner;
   chosen.hello.spec.wait = runs_invitation.hello.spec.wait;
   const MaybeFailure failure = join(*own_attachment, chosen);
   if (!failure) offer_thread_for_nudges(*own_attachment);

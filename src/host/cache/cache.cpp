@@ -92,15 +92,26 @@ class OpenRun final : public CacheRun {
     }
   }
 
-  [[nodiscard]] std::optional<int> possible_launcher() const override {
+  [[nodiscard]] Ownership ownership() const override {
     const std::scoped_lock lock(parts_.books.mutex);
-    const bool contested = std::ranges::any_of(run_.members, &Member::contests_reservation);
-    return contested ? std::optional(run_.owner->pid) : std::nullopt;
+    if (run_.owner == nullptr) return {.is_vacant = run_.reservation != 0 && !run_.divided};
+    Ownership ownership{.owner = run_.owner->pid};
+    if (2 * run_.owner->notice.held >= run_.reservation) return ownership;
+    for (const Member& member : run_.members) {
+      const bool could_use =
+          member.demand > member.target || member.notice.held >= enough_to_own(run_.reservation);
+      if (&member != run_.owner && !member.is_copy() && run_.could_own(member) && could_use)
+        ownership.rivals.push_back(member.pid);
+    }
+    return ownership;
   }
 
-  void judge_launcher(int pid, bool only_waits) override {
+  void let_own(const std::vector<int>& pids, bool may) override {
     const std::scoped_lock lock(parts_.books.mutex);
-    if (run_.owner != nullptr && run_.owner->pid == pid) parts_.books.ledger.judge_launcher(run_, only_waits);
+    for (Member& member : run_.members) {
+      if (std::ranges::count(pids, member.pid) != 0) member.may_own = may;
+    }
+    parts_.books.ledger.choose_owner(run_);
   }
 
   Membership join(int pid, uint64_t inherited, MemberRecord& record, std::function<void()> wake,

@@ -101,11 +101,15 @@ class CacheRun {
   // A second limit, beside the one in its spec. Unlike that one, it goes before the reservation.
   virtual void confine(Part part, Room room) = 0;
 
-  // The owner's pid, if it uses under half of the reservation, and a program that the run has started could
-  // use it.
-  [[nodiscard]] virtual std::optional<int> possible_launcher() const = 0;
-  // If that process only waits for its children, the reservation is for them. Otherwise they are its helpers.
-  virtual void judge_launcher(int pid, bool only_waits) = 0;
+  struct Ownership {
+    bool is_vacant = false;  // It has a reservation for one process, and none owns it.
+    int owner = 0;
+    // While the owner uses under half of it: the programs that the run has started, and that could use it.
+    std::vector<int> rivals;
+  };
+  [[nodiscard]] virtual Ownership ownership() const = 0;
+  // At first all may, or none if the run names its owner.
+  virtual void let_own(const std::vector<int>& pids, bool may) = 0;
 
   // `inherited` frames are already resident, after a fork or a daemon restart; the allowance starts above
   // them. `wake` is called, from any thread and without blocking, when the target changes or frames come

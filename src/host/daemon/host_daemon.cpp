@@ -17,7 +17,7 @@
 #include "host/daemon/commands.h"
 #include "host/daemon/door/door.h"
 #include "host/daemon/processes/later_features.h"
-#include "host/daemon/processes/launchers.h"
+#include "host/daemon/processes/owners.h"
 #include "host/state/numbering.h"
 #include "members/members_file.h"
 #include "net/address.h"
@@ -177,9 +177,10 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   const auto confiner = keep_ticking("cgroups", cgroups_bell, -1, [&] {
     return cgroups.tick([&] { return tenants_of(processes); }, clock_now());
   });
-  Bell launchers_bell;
-  const auto launcher_watcher = keep_ticking("launchers", launchers_bell, -1,
-                                             [&] { return pass_over_launchers(processes, clock_now()); });
+  Owners owners(runs, processes);
+  Bell owners_bell;
+  const auto owners_watcher =
+      keep_ticking("owners", owners_bell, -1, [&] { return owners.tick(clock_now()); });
   const auto door = Door::open(std::move(*socket), {admission, processes, cgroups, waits, runs.refusals()});
   FARFENCE_TRY(door);
   runs.finish_restoring();

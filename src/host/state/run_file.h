@@ -25,7 +25,7 @@ struct RunRecord {
   ProcessId founder;  // The process that it was admitted for.
   channel::RunSpec spec;
   bool has_standing = false;  // It has the configured reservation of its name, in place of the spec's.
-  channel::Spare<295> spare{};
+  channel::Spare<223> spare{};
 };
 
 class RunFile {

@@ -83,7 +83,7 @@ def start_through_launcher(rig, *orders, **terms):
     """The launcher owns the reservation by the time that it starts the service and waits for it."""
     run = Tenant(rig, "service", "fill 18", *orders, reserve="40M", **terms)
     wait_until(lambda: run.mib() > 16 and rig.partitions()[0]["reserved_bytes"])
-    run.do(f"shell echo 0; exec {TENANT}")
+    run.do(f"shell echo 0; exec {TENANT} graph")
     run.pid = run.do("pid")
     Tenant(rig, "job", "fill 64", "serve")
     run.do("fill 40", "serve")
@@ -98,9 +98,13 @@ def test_a_large_launcher_leaves_the_reservation_to_its_service(rig, limit):
     assert_keeps(graph.mib, 40, seconds=1)
 
 
-@pytest.mark.known_bug("busy-launcher-owns-the-reservation", shows="got only")
-def test_so_does_a_launcher_that_has_another_thread(rig):
-    assert_comes_to(start_through_launcher(rig, "serve").mib, 40, patience=4)
+@pytest.mark.parametrize("limit", [None, "40M"])
+def test_so_does_a_launcher_that_has_another_thread_if_the_service_is_named(rig, limit):
+    graph = start_through_launcher(rig, "serve", owner="tenant graph", limit=limit)
+    wait_until(lambda: reserved_mib(rig, graph) == 40 and graph.mib() >= 40, what="the service to own it")
+    restart_host(rig)
+    assert_keeps(graph.mib, 40, seconds=1)
+    assert reserved_mib(rig, graph) == 40
 
 
 def test_a_service_that_waits_for_a_large_helper_in_one_thread_stays_the_owner(rig):

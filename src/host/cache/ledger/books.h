@@ -66,8 +66,7 @@ struct Member {
   Notice notice;
   MemberRecord* record = nullptr;
   uint64_t recorded_debt = 0;  // As it was when it joined.
-  // A launcher has yielded the reservation to a program that it waits for. A helper is not such a program.
-  enum class Role : uint8_t { unknown, launcher, helper } role = Role::unknown;
+  bool may_own = true;         // The reservation.
 
   uint64_t allowance = 0;
   uint64_t target = 0;
@@ -103,16 +102,16 @@ struct Member {
   [[nodiscard]] uint64_t used() const { return allowance + debt; }
   [[nodiscard]] uint64_t excess() const { return minus_or_zero(used(), target); }
   [[nodiscard]] bool is_copy() const { return earned != kUnlimited; }
-  [[nodiscard]] bool could_hold_reservation() const;
-  [[nodiscard]] bool contests_reservation() const;
 };
 
-// A run's reservation belongs to one member, its owner: the oldest that has made real use of it. Until there
-// is one, or if the run is `divided`, the members divide the reservation by need.
+// A run's reservation belongs to one member, its owner: the oldest of those that may own it, once it has made
+// real use of it or if the user has named it. Until there is one, or if the run is `divided`, the members
+// divide the reservation by need.
 struct RunEntry {
   std::string name;
   uint32_t user = 0;
   bool divided = false;
+  bool owner_is_named = false;
   channel::Class stated_class = channel::Class::unstated;
   uint64_t stated_limit = kUnlimited;
   Room room;                  // What its memory cgroups leave it.
@@ -164,17 +163,9 @@ struct RunEntry {
   [[nodiscard]] uint64_t covered() const { return owner != nullptr ? owner->allowance : allowance; }
   [[nodiscard]] uint64_t unused_escrow() const { return minus_or_zero(escrow, covered()); }
   [[nodiscard]] uint64_t charge() const { return allowance + unused_escrow(); }
+  [[nodiscard]] bool could_own(const Member& member) const {
+    return member.may_own && room_of(member).at_most >= with_slack(reservation);
+  }
 };
-
-inline bool Member::could_hold_reservation() const {
-  return run->room_of(*this).at_most >= with_slack(run->reservation);
-}
-
-// It may be the service, under a launcher that was large enough to become the owner.
-inline bool Member::contests_reservation() const {
-  return run->owner != nullptr && run->owner != this && 2 * run->owner->notice.held < run->reservation &&
-         role == Role::unknown && !is_copy() && could_hold_reservation() &&
-         (demand > target || notice.held >= enough_to_own(run->reservation));
-}
 
 }  // namespace farfence::host

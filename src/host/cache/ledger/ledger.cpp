@@ -31,8 +31,7 @@ uint64_t overdraft_of(const RunEntry& run) {
 uint64_t kept_by_launchers(const RunEntry& run) {
   if (run.room == Room() && run.rooms.empty()) return 0;
   uint64_t kept = 0;
-  for (const Member& member : run.members)
-    kept += member.role == Member::Role::launcher ? member.excess() : 0;
+  for (const Member& member : run.members) kept += member.may_own || member.is_copy() ? 0 : member.excess();
   return kept;
 }
 

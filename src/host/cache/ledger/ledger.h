@@ -38,7 +38,7 @@ class Ledger {
   void take_over(Member& member);
   void finish_restoring();
   void leave(Member& member);
-  void judge_launcher(RunEntry& run, bool only_waits);
+  void choose_owner(RunEntry& run);
   [[nodiscard]] bool may_fork(Member& parent, uint64_t changes);
   void back_inheritance(Member& child);
 
@@ -78,7 +78,6 @@ class Ledger {
   void remove(RunEntry& run);
   // Oldest first, for as long as `wanted` says so of one.
   void release_holds(const std::function<bool(const RunEntry&)>& wanted);
-  void choose_owner(RunEntry& run);
   void set_owner(RunEntry& run, Member* owner);
   void set_reservation(RunEntry& run, uint64_t reservation);
   void set_escrow(RunEntry& run, uint64_t escrow);

@@ -11,11 +11,10 @@ constexpr Duration kForkGrace = 100ms;  // Most children exec sooner than this.
 
 Member* rightful_owner(RunEntry& run) {
   if (run.reservation == 0 || run.divided) return nullptr;
-  if (run.owner != nullptr) return run.owner;
+  if (run.owner != nullptr && run.owner->may_own) return run.owner;
   const auto oldest = std::ranges::find_if(run.members, [&](const Member& member) {
-    return member.record->owns_reservation ||
-           (member.role != Member::Role::launcher && member.could_hold_reservation() &&
-            member.notice.held >= enough_to_own(run.reservation));
+    return (member.may_own && (member.record->owns_reservation || run.owner_is_named)) ||
+           (run.could_own(member) && member.notice.held >= enough_to_own(run.reservation));
   });
   return oldest == run.members.end() ? nullptr : &*oldest;
 }
@@ -29,6 +28,7 @@ Member& Ledger::join(RunEntry& run, int pid, uint64_t inherited, MemberRecord& r
   member.run = &run;
   member.pid = pid;
   member.record = &record;
+  member.may_own = !run.owner_is_named || record.owns_reservation;
   member.recorded_debt = std::min(record.inherited_debt.load(), inherited);
   member.wake = [] {};  // Its partition does not have the account yet.
   member.shared = inherited;
@@ -70,26 +70,12 @@ void Ledger::leave(Member& member) {
   set_allowance(member, 0);
   if (member.run->owner == &member) set_owner(*member.run, nullptr);
   for (Member& relative : member.run->members) {
-    if (member.run->owner == nullptr) relative.role = Member::Role::unknown;
+    relative.may_own |= member.run->owner == nullptr && !member.run->owner_is_named;
   }
   if (shared_queue_) shared_queue_->remove(member);
   member.run->members.remove_if([&](const Member& other) { return &other == &member; });
   replan();
   hand_out_free_frames();
-}
-
-void Ledger::judge_launcher(RunEntry& run, bool only_waits) {
-  if (!only_waits) {
-    for (Member& member : run.members) {
-      if (member.contests_reservation()) member.role = Member::Role::helper;
-    }
-    return;
-  }
-  run.owner->role = Member::Role::launcher;
-  run.owner->record->owns_reservation = false;
-  set_owner(run, nullptr);
-  choose_owner(run);
-  replan();
 }
 
 // A child's debt is real memory as far as it has copied those pages, which is bounded, or its parent has

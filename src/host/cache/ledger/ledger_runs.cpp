@@ -21,6 +21,7 @@ uint64_t limit_in(const channel::RunSpec& spec) {
 void set_terms(RunEntry& run, const channel::RunSpec& spec) {
   run.stated_limit = limit_in(spec);
   run.divided = spec.divide_reservation != 0;
+  run.owner_is_named = !spec.owner.view().empty();
   run.stated_class = spec.run_class;
 }
 
