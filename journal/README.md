@@ -134,6 +134,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [link-rate](link-rate.md) | Nodes find their link's rate from delay |
 | [two-classes](two-classes.md) | Services' packets are marked, and nodes see whether that works |
 | [streams](streams.md) | One request reads many messages ahead |
+| [compression](compression.md) | Short pages on the network, with no change to the store |
 | [link-sharing](link-sharing.md) | The classes share the link by weight |
 | [credit](credit.md) | A donor gives each host a rate |
 

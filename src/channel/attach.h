@@ -55,7 +55,8 @@ struct RunSpec {
   uint64_t copies = 0;                  // Of each page. Zero is the least.
   uint64_t headroom_bytes = 0;          // For pins, locks and children, beyond what every run has.
   Name owner;                           // The program that is to own the reservation, if the user says.
-  Spare<56> spare{};
+  uint64_t compress = 0;                // Nonzero: its pages are compressed before they are sealed.
+  Spare<48> spare{};
 
   [[nodiscard]] size_t copies_wanted() const { return copies != 0 ? copies : kLeastCopies; }
   [[nodiscard]] bool is_latency_class() const {

@@ -4,9 +4,11 @@
 #include <fstream>
 #include <random>
 
+#include "base/dice.h"
 #include "crypto/aes_gcm.h"
 #include "crypto/key_agreement.h"
 #include "crypto/key_file.h"
+#include "wire/short_pages.h"
 
 namespace farfence {
 namespace {
@@ -72,6 +74,62 @@ TEST(PageSealer, APageOpensOnlyAsItselfAtItsVersion) {
     ASSERT_NE(sealed.checksum, page_checksum(sealed, 42));
     byte ^= std::byte{1};
   }
+}
+
+PageBytes page_with_noise(size_t bytes) {
+  PageBytes plain{};
+  Dice dice(bytes, 0);
+  for (std::byte& byte : std::span(plain).last(bytes)) byte = static_cast<std::byte>(dice.next());
+  return plain;
+}
+
+TEST(PageSealer, ACompressedPageOpensWholeAtEveryLength) {
+  const PageSealer sealer(Key{1});
+  for (size_t noise = 0; noise <= kPageBytes; ++noise) {
+    const PageBytes plain = page_with_noise(noise);
+    wire::SealedPage sealed{};
+    sealer.seal_compressed(7, 42 + noise, plain.data(), sealed);
+    wire::PageItem item;
+    Bytes sent = wire::shorten(sealed, item);
+    ASSERT_LT(sent.size(), noise + (noise < 3700 ? 100 : 400));
+
+    auto room = random_value<wire::SealedPage>();
+    const wire::SealedPage* received = wire::take_page(sent, item, room);
+    ASSERT_TRUE(received != nullptr && sent.empty());
+    ASSERT_EQ(received->checksum, page_checksum(*received, 42 + noise));
+    PageBytes opened{};
+    ASSERT_TRUE(sealer.open(7, 42 + noise, *received, opened.data()));
+    ASSERT_EQ(opened, plain);
+  }
+}
+
+TEST(PageSealer, ACompressedPageOpensOnlyUnchanged) {
+  const PageSealer sealer(Key{1});
+  wire::SealedPage sealed{};
+  sealer.seal_compressed(7, 42, page_with_noise(2000).data(), sealed);
+  PageBytes opened{};
+  EXPECT_FALSE(sealer.open(7, 41, sealed, opened.data()));
+  EXPECT_FALSE(sealer.open(8, 42, sealed, opened.data()));
+  for (std::byte& byte : sealed.ciphertext) {
+    byte ^= std::byte{1};
+    ASSERT_FALSE(sealer.open(7, 42, sealed, opened.data()));
+    byte ^= std::byte{1};
+  }
+}
+
+// The whole page's ciphertext begins with its bare key stream.
+TEST(PageSealer, TheTwoFormsOfOneVersionShareNoKeyStream) {
+  const PageSealer sealer(Key{1});
+  const PageBytes plain = page_with_noise(100);
+  wire::SealedPage whole{};
+  wire::SealedPage compressed{};
+  sealer.seal(7, 42, plain.data(), whole);
+  sealer.seal_compressed(7, 42, plain.data(), compressed);
+  wire::PageItem item;
+  std::vector<std::byte> uncovered;
+  std::ranges::transform(wire::shorten(compressed.ciphertext, item), whole.ciphertext,
+                         std::back_inserter(uncovered), std::bit_xor());
+  EXPECT_TRUE(std::ranges::search(uncovered, std::span(plain).last(50)).empty());
 }
 
 TEST(KeyAgreement, BothSidesAgreeAndPurposesDiffer) {

@@ -33,7 +33,11 @@ class PageSealer {
 
   // Sets the checksum too. `plain` is one page.
   void seal(Page page, wire::Version version, const std::byte* plain, wire::SealedPage& sealed) const;
-  // On failure `plain` holds rubbish.
+  // The same, but first compresses the page if that pays. See wire/short_pages.h. Another build of LZ4 could
+  // give other bytes for the same nonce, so this is only for a version that this process has issued.
+  void seal_compressed(Page page, wire::Version version, const std::byte* plain,
+                       wire::SealedPage& sealed) const;
+  // Either kind. On failure `plain` holds rubbish.
   [[nodiscard]] bool open(Page page, wire::Version version, const wire::SealedPage& sealed,
                           std::byte* plain) const;
 

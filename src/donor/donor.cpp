@@ -6,6 +6,7 @@
 #include "base/vital_step.h"
 #include "donor/joining.h"
 #include "net/address.h"
+#include "wire/short_pages.h"
 
 namespace farfence::donor {
 
@@ -264,24 +265,29 @@ Status Donor::serve_read(Exchange& exchange) {
 
   PageItems items(asked->begin(), asked->end());
   if (PagesInPlace pages; !is_pull && read->checked == 0 && store_.read_in_place(caller, items, pages)) {
+    if (read->may_shorten != 0) pages.shorten(items);
     send_pages(exchange, Flow::paging, items, pages.parts());
     if (!pages.changed()) return Status::ok;  // Otherwise one may have been torn, so all are sent again.
   }
   std::array<SealedPage, wire::kMaxPagesPerMessage> pages;
+  absl::InlinedVector<Bytes, wire::kMaxPagesPerMessage> parts;
   size_t found = 0;
   for (PageItem& item : items) {
     store_.read(is_pull ? read->owner : caller, read->ticket, item, pages[found]);
-    if (item.status == Status::ok) ++found;
+    if (item.status != Status::ok) continue;
+    if (read->may_shorten != 0) parts.push_back(wire::shorten(pages[found], item));
+    ++found;
   }
-  const Bytes payload = std::as_bytes(std::span(pages).first(found));
-  send_pages(exchange, is_pull ? Flow::repair : Flow::paging, items, {&payload, 1});
+  if (parts.empty()) parts.push_back(std::as_bytes(std::span(pages).first(found)));
+  send_pages(exchange, is_pull ? Flow::repair : Flow::paging, items, parts);
   return Status::ok;
 }
 
 void Donor::send_pages(Exchange& exchange, Flow flow, std::span<const PageItem> items,
                        std::span<const Bytes> parts) {
   const size_t pages = count_with(items, Status::ok);
-  const size_t bytes = pages * sizeof(SealedPage);
+  size_t bytes = 0;
+  for (const Bytes part : parts) bytes += part.size();
   if (exchange.traffic == Traffic::bulk)
     exchange.credit = outbound_.spend(exchange.request.caller, flow, bytes, exchange.now);
   const Bytes head = exchange.begin_reply(items.size()).put_all(items).bytes();
@@ -301,12 +307,14 @@ void Donor::send_pages(Exchange& exchange, Flow flow, std::span<const PageItem> 
 
 Status Donor::serve_write(Exchange& exchange) {
   const auto asked = exchange.take_counted<PageItem>(wire::kMaxPagesPerMessage);
-  const auto pages = exchange.take_counted<SealedPage>(wire::kMaxPagesPerMessage);
-  if (!asked || !pages || !exchange.at_end()) return Status::malformed;
+  const Bytes payload = exchange.rest.rest();
+  std::array<SealedPage, wire::kMaxPagesPerMessage> room;
+  const auto pages = asked ? wire::whole_pages(payload, *asked, room) : std::nullopt;
+  if (!asked || !pages) return Status::malformed;
   PageItems items(asked->begin(), asked->end());
   store_.write(exchange.request.caller, items, *pages);
   pages_written_ += count_with(items, Status::ok);
-  exchange.credit = inbound_.spend(exchange.request.caller, Flow::paging, pages->size_bytes(), exchange.now);
+  exchange.credit = inbound_.spend(exchange.request.caller, Flow::paging, payload.size(), exchange.now);
   return exchange.send(exchange.begin_reply(items.size()).put_all<PageItem>(items));
 }
 

@@ -1,5 +1,6 @@
 // Pages that go to their host straight from the store.
 #include "donor/test_donors.h"
+#include "wire/short_pages.h"
 
 namespace farfence::donor {
 namespace {
@@ -75,6 +76,35 @@ TEST_F(InPlace, DamageIsFoundAndNamedWhenTheHostAsksAgain) {
   answers_to({.checked = 1});
   EXPECT_EQ(store.damaged_pages(), 1);
   EXPECT_NE(store.generation(caller), generation);
+}
+
+TEST_F(InPlace, AShortPageIsStoredWholeAndSentShortIfAsked) {
+  constexpr size_t kBlank = 100 * wire::kBlockBytes;
+  wire::SealedPage page = make_page(7);
+  std::fill_n(page.ciphertext.begin(), kBlank, std::byte{});
+  page.checksum = page_checksum(page, 7);
+  PageItem item{.copy = 1, .version = 7};
+  const Bytes sent = wire::shorten(page, item);
+  const auto status_of_write = [&](Bytes payload) {
+    wire::Writer head;
+    head.put(wire::Header{.kind = Kind::write, .count = 1, .stamp = incarnation}).put(item);
+    nodes[0]->donor.handle({caller, {.to = {1, kHostPort}}, join(head.bytes(), payload)}, Traffic::bulk, now,
+                           *nodes[0]);
+    return header_of(std::exchange(replies, {}).at(0)).status;
+  };
+  EXPECT_EQ(status_of_write(sent.first(sent.size() - 8)), Status::malformed);
+  EXPECT_EQ(status_of_write(layout::bytes_of(page)), Status::malformed);
+  EXPECT_EQ(status_of_write(sent), Status::ok);
+
+  for (const uint64_t checked : {0, 1}) {
+    for (const uint64_t may_shorten : {0, 1}) {
+      const Message reply = ask(0, Kind::read, 1, wire::Read{.checked = checked, .may_shorten = may_shorten},
+                                PageItem{.copy = 1});
+      EXPECT_EQ(body_of<PageItem>(reply).omitted_blocks, may_shorten * 100);
+      EXPECT_TRUE(std::ranges::equal(wire::Reader(reply).rest(),
+                                     layout::bytes_of(page).subspan(may_shorten * kBlank)));
+    }
+  }
 }
 
 TEST_F(InPlace, APullIsAlwaysChecked) {

@@ -22,6 +22,7 @@ struct Read {
   // Not zero if the donor is to check the pages, as it does for a pull. A host that cannot open a page asks
   // again in this way, so that the donor finds the damage.
   uint64_t checked = 0;
+  uint64_t may_shorten = 0;  // Not zero if the reply may leave blank blocks out.
 };
 
 // read: asks for this version or a later one; the reply gives the version sent.
@@ -32,7 +33,7 @@ struct PageItem {
   uint32_t tag = 0;  // Echoed.
   uint16_t offset = 0;
   Status status = Status::ok;
-  uint8_t unused = 0;
+  uint8_t omitted_blocks = 0;  // Of its page in this message. See short_pages.h.
 };
 
 // Makes a bulk read a *stream*: it may name up to kMaxPagesPerStream, and gets several replies, in order.

@@ -81,6 +81,7 @@ Result<int> explain(const Invocation& call) {
                   run->at("limit_bytes") == 0 ? "none" : size_of(*run, "limit_bytes")));
   if (const auto rate = run->value<uint64_t>("paging_bits_per_second", 0))
     say(fmt::format("Paging is capped at {} each way", format_rate(rate)));
+  if (run->value("compress", false)) say("Its pages are compressed on the network");
   plot_curve(run->value("curve", Json::array()), run->at("quota_bytes"));
   print_moves(run->value("moves", Json::array()));
   return 0;

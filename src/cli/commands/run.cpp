@@ -17,12 +17,13 @@ constexpr int kExitRefused = 125;
 constexpr int kExitNotExecutable = 126;
 constexpr int kExitNotFound = 127;
 
-// What farfence_attach can state too.
+// Any of these replaces what farfence_attach states.
 Options term_options() {
   const Options options{
       {"name", Type::name, "The run's name (default: the program's)"},
       {"commit-limit", Type::size, "The most far memory to allocate"},
       choice_of("copies", "2|3", "How many failure domains keep each page (default: 2)"),
+      {"compress", Type::flag, "Compress pages on the network, which shows donors how well each does"},
   };
   return options + share_options();
 }
@@ -39,6 +40,7 @@ channel::RunSpec spec_from(const Invocation& call) {
       .outlasts_exec = 1,
       .paging_bits_per_second = settings.get_or<uint64_t>("paging-rate", 0),
       .owner = Name::from(settings.get_or<std::string>("owner", "")),
+      .compress = settings.flag("compress") ? 1U : 0U,
   };
   if (settings.has("class")) {
     spec.run_class = settings.get("class") == "latency" ? channel::Class::latency : channel::Class::batch;

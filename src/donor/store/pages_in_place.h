@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "donor/store/body.h"
+#include "wire/short_pages.h"
 
 namespace farfence::donor {
 
@@ -17,6 +18,10 @@ class PagesInPlace {
 
   // Joined, they make a wire::SealedPage of each.
   [[nodiscard]] std::span<const Bytes> parts() const { return parts_; }
+  // Leaves blank blocks out of the parts. There is an item for each page.
+  void shorten(std::span<wire::PageItem> items) {
+    for (size_t i = 0; i < items.size(); ++i) parts_[2 * i] = wire::shorten(parts_[2 * i], items[i]);
+  }
 
   // Whether any has been written since it was added.
   [[nodiscard]] bool changed() const {

@@ -269,6 +269,7 @@ Json Commands::status() const {
 Json Commands::explain(const Run& run) const {
   Json answer = run.cache->explain();
   answer["paging_bits_per_second"] = runs_.spec_of(run).paging_bits_per_second;
+  answer["compress"] = run.terms.compress.load();
   return answer;
 }
 

@@ -16,6 +16,9 @@ constexpr size_t kMostPagesPerShortTurn = 4 * wire::kMaxPagesPerMessage;
 constexpr Duration kNotWorthWaiting = 20us;  // For a turn that is put off: it takes a timer and a wake-up.
 constexpr Duration kUrgentReadMemory = 20ms;
 constexpr size_t kBytesPerPage = sizeof(wire::PageItem) + sizeof(wire::SealedPage);
+// These bound the burst when a flow's pages cease to shrink.
+constexpr size_t kLargestRefundForPage = kPageBytes * 7 / 8;
+constexpr size_t kTurnsOfRefund = 2;
 
 Duration time_for(double bytes, double rate) { return Duration(std::llround(1e9 * bytes / rate)); }
 
@@ -84,13 +87,17 @@ Instant LinkScheduler::forecast(Side& side, const Turn& turn, Instant now) const
 
 void LinkScheduler::book(Turn& turn, const Message& message, Instant now) {
   if (bytes_per_second_ == 0) return;
-  const double bytes = bytes_of(message.pages);
+  const size_t copies = message.donors.size();
+  const size_t refund = std::min(turn.refund_ / copies, message.pages * kLargestRefundForPage);
+  turn.refund_ =
+      copies * std::min(turn.refund_ / copies - refund, kTurnsOfRefund * pages_per_turn(now) * kPageBytes);
+  const double bytes = bytes_of(message.pages) - static_cast<double>(refund);
   Side& side = sides_[static_cast<size_t>(message.direction)];
   const std::lock_guard lock(side.mutex);
   side.booked_at.store(now, std::memory_order_relaxed);
   turn.direction_ = message.direction;
   turn.credits_.clear();
-  turn.on_link_ = link_queue(side, now).add(message.rank, bytes * static_cast<double>(message.donors.size()));
+  turn.on_link_ = link_queue(side, now).add(message.rank, bytes * static_cast<double>(copies));
   for (const DonorIndex donor : message.donors) {
     WeightedQueue& queue = credit_queue(side, donor, now);
     turn.credits_.push_back({donor, queue.add(message.rank, bytes)});

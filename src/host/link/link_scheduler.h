@@ -29,6 +29,8 @@ class LinkScheduler {
    public:
     // It does not come before this.
     [[nodiscard]] Instant earliest() const { return earliest_; }
+    // Bytes that were booked, and that compression has kept off the link. They come off the next messages.
+    void refund(size_t bytes) { refund_ += bytes; }
 
    private:
     friend LinkScheduler;
@@ -39,6 +41,7 @@ class LinkScheduler {
 
     Instant earliest_{};
     size_t pages_ = 0;  // Sent since it last had to wait.
+    size_t refund_ = 0;
     Direction direction_{};
     WeightedQueue::Place on_link_;
     absl::InlinedVector<Credit, kMaxCopies> credits_;

@@ -12,8 +12,9 @@ constexpr double kBytesPerSecond = kPagesPerSecond * (sizeof(wire::PageItem) + s
 
 struct Flow {
   Rank rank;
-  size_t pages = 4;  // In a message.
-  Duration pause{};  // Between its messages, at least.
+  size_t pages = 4;        // In a message.
+  Duration pause{};        // Between its messages, at least.
+  size_t saved_bytes = 0;  // In a message, by compression.
   LinkScheduler::Turn turn{};
   Instant sent_at{};
   double share = 0;  // Of kPagesPerSecond.
@@ -37,6 +38,7 @@ class Sharing : public testing::TestWithParam<bool> {
       now = std::max(now, flow.due());
       if (!link.has_come(flow.turn, flow.rank, now)) continue;
       link.book(flow.turn, {Direction::out, flow.rank, flow.pages, {&kDonor, 1}}, now);
+      flow.turn.refund(flow.saved_bytes);
       flow.share += static_cast<double>(flow.pages) / kPagesPerSecond / to_seconds(kLength);
       flow.longest_wait = std::max(flow.longest_wait, now - std::exchange(flow.sent_at, now));
     }
@@ -52,6 +54,12 @@ TEST_P(Sharing, WhatAServiceLeavesGoesToTheOthers) {
   const auto flows = run({{.rank = Rank::latency, .pause = 2ms}, {Rank::batch}});
   EXPECT_NEAR(flows[0].share, 0.2, 0.01);
   EXPECT_NEAR(flows[1].share, 0.8, 0.01);
+}
+
+TEST_P(Sharing, CompressedPagesPayOnlyForTheirBytes) {
+  const auto flows = run({{.rank = Rank::batch, .saved_bytes = 4 * kPageBytes / 2}, {Rank::batch}});
+  EXPECT_NEAR(flows[0].share / 2 + flows[1].share, 1, 0.02);
+  EXPECT_GE(flows[1].share, 0.5);
 }
 
 TEST_P(Sharing, ShortMessagesGetAsMuchAsLongOnes) {

@@ -19,6 +19,9 @@ struct UserTerms {
 // What the processes of one run have in common, outside the cache.
 struct RunTerms {
   std::atomic<bool> latency_class = false;
+  // Speeds up scans that a link holds back. It is off because it costs the host's cores, and lengths tell
+  // something of the contents. Turn it on for batch runs where that does no harm: journal/compression.md.
+  std::atomic<bool> compress = false;
   std::atomic<uint64_t> process_limit_extents = kArenaExtents;
   std::atomic<uint64_t> run_limit_extents = UINT64_MAX;
   std::atomic<uint64_t> committed_extents = 0;

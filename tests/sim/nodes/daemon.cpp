@@ -54,6 +54,7 @@ Daemon::Run* Daemon::open_run(const std::shared_ptr<channel::RunSpec>& spec) {
   run.spec = spec;
   run.cache = std::move(*opened);
   run.terms.latency_class = spec->reserve_bytes != 0;
+  run.terms.compress = spec->compress != 0;
   cache_thread_.wake();
   return &run;
 }

@@ -76,6 +76,7 @@ void Runs::apply(Run& run, const channel::RunSpec& spec) const {
   run.record.spec = spec;
   run.terms.latency_class =
       spec.run_class == channel::Class::unstated ? reserved : spec.run_class == channel::Class::latency;
+  run.terms.compress = spec.compress != 0;
   run.terms.fetch_cap.set_rate(spec.paging_bits_per_second);
   run.terms.write_cap.set_rate(spec.paging_bits_per_second);
   run.terms.process_limit_extents = limits_.process_commit_bytes / kExtentBytes;

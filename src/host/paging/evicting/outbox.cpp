@@ -188,6 +188,7 @@ void Outbox::redirect(Instant now) {
 }
 
 void Outbox::finish(const Shipment& shipment) {
+  turn_.refund(shipment.bytes_saved);
   for (const Shipment::Item& item : shipment.items) {
     Slot& slot = slots_[item.slot];
     if (--slot.readers == 0 && slot.stage == Slot::Stage::free) free_.push_back(item.slot);

@@ -42,9 +42,7 @@ class Outbox {
   [[nodiscard]] Instant next_turn() const;
   // claim, then send outside the lock, then finish.
   Shipment claim(const Lane& lane, Instant now);
-  void send(const Shipment& shipment, Lane& lane) const {
-    shipment.send(context_.channel, context_.sealer, lane);
-  }
+  void send(Shipment& shipment, Lane& lane) const { shipment.send(context_.channel, context_.sealer, lane); }
   void finish(const Shipment& shipment);
   void on_reply(const wire::Header& header, wire::Reader reader);
 

@@ -47,7 +47,7 @@ std::deque<Outbox::Candidate>& Outbox::candidates_for(DonorIndex donor) {
 }
 
 Shipment Outbox::claim(const Lane& lane, Instant now) {
-  Shipment shipment;
+  Shipment shipment{.compress = context_.run.compress};
   const Rank rank = rank_of(context_.run.latency_class, context_.fork == ForkStage::draining);
   // A busy service's lock is not to be had for every message. Sending them takes about as long as a fast link
   // does.

@@ -22,8 +22,10 @@ struct Shipment {
     absl::InlinedVector<wire::CopyId, wire::kMaxPagesPerMessage> copies;
   };
 
-  void send(const channel::Channel& channel, const PageSealer& sealer, Lane& lane) const;
+  void send(const channel::Channel& channel, const PageSealer& sealer, Lane& lane);
 
+  bool compress = false;
+  size_t bytes_saved = 0;  // By that, in all messages.
   absl::InlinedVector<Item, 4 * wire::kMaxPagesPerMessage> items;
   absl::InlinedVector<Message, 8> messages;
 };

@@ -6,6 +6,7 @@
 
 #include "host/link/retries.h"
 #include "host/paging/fetching/copy_choice.h"
+#include "wire/short_pages.h"
 
 namespace farfence::host {
 namespace {
@@ -222,8 +223,10 @@ void Loader::open(wire::Reader reader, Lane& lane) const {
   OpenedReply& reply = lane.read;
   reply.items.clear();
   const size_t count = std::min<size_t>(lane.header.count, wire::kMaxPagesPerMessage);
+  Bytes payload = reader.rest();
+  wire::SealedPage room;
   for (const wire::PageItem& item : reader.take<wire::PageItem>(count)) {
-    const auto* sealed = item.status == wire::Status::ok ? reader.take<wire::SealedPage>() : nullptr;
+    const auto* sealed = item.status == wire::Status::ok ? wire::take_page(payload, item, room) : nullptr;
     std::byte* const plain = &reply.plain[reply.items.size() * kPageBytes];
     const bool genuine = sealed != nullptr && context_.sealer.open(item.tag, item.version, *sealed, plain);
     reply.items.push_back(

@@ -4,6 +4,7 @@
 
 #include "host/link/retries.h"
 #include "host/paging/fetching/copy_choice.h"
+#include "wire/short_pages.h"
 
 namespace farfence::host {
 
@@ -97,7 +98,8 @@ void ReadAheadQueue::send(Flight flight, Lane& lane, Instant now) {
   const Address address = context_.map.view()[donor].address;
   if (address == Address{}) return;
   wire::Writer& request = lane.outgoing.add(address, Traffic::bulk, header)
-                              .put(wire::Read{.holds_up_scan = holds_up_scan_ ? 1U : 0})
+                              .put(wire::Read{.holds_up_scan = holds_up_scan_ ? 1U : 0,
+                                              .may_shorten = context_.run.compress ? 1U : 0})
                               .put_all<wire::PageItem>(items_);
   if (per_reply == items_.size()) return;
   request.put(wire::Pace{.pages_per_reply = static_cast<uint32_t>(per_reply),
@@ -105,6 +107,7 @@ void ReadAheadQueue::send(Flight flight, Lane& lane, Instant now) {
 }
 
 void ReadAheadQueue::on_reply(const Lane& lane) {
+  for (const wire::PageItem& item : lane.read.items) turn_.refund(item.omitted_blocks * wire::kBlockBytes);
   const std::optional<Flights::Number> number = Flights::number_in(lane.header.id);
   if (const std::optional<Flight> flight =
           number ? flights_.answer(*number, lane.read.items) : std::nullopt) {

@@ -22,7 +22,8 @@ void Reads::compose(Lane& lane) {
       const Traffic traffic = context_.run.latency_class ? Traffic::urgent : Traffic::batch;
       wire::Writer& writer =
           lane.outgoing.add(address, traffic, {.kind = wire::Kind::read, .count = count, .id = donor})
-              .put(wire::Read{.holds_up_scan = context_.scanning ? 1U : 0});
+              .put(wire::Read{.holds_up_scan = context_.scanning ? 1U : 0,
+                              .may_shorten = context_.run.compress ? 1U : 0});
       for (const Read& read : rest.first(count)) writer.put(read.item);
     }
     rest = rest.subspan(count);

@@ -33,6 +33,7 @@ inline uint32_t node_of(const CallerId& id) { return id[0] << 8 | id[1]; }
 // There are no pages to send from.
 struct PagesInPlace {
   [[nodiscard]] std::span<const Bytes> parts() const { return {}; }
+  void shorten(std::span<wire::PageItem> /*items*/) {}
   [[nodiscard]] bool changed() const { return false; }
 };
 
