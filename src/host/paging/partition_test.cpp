@@ -64,15 +64,21 @@ class PartitionTest : public TestHost, Sender {
   Lane lane_{*this, 1};
 };
 
-TEST_F(PartitionTest, ScatteredDirtyPagesShareAMessageIfTheyShareADonor) {
+TEST_F(PartitionTest, ScatteredDirtyPagesShareAMessageIfTheyHaveTheSameDonors) {
   std::vector<ResidentRun> dirty;
   for (Extent extent = 0; extent < kExtents; ++extent)
     dirty.push_back({.pages = {first_page_of(extent), 1}, .dirty = true});
   Partition partition(parts_, dirty, false, now_);
   flush(partition, kExtents);
 
-  ASSERT_EQ(writes_.size(), kDonors);
-  for (const Request& write : writes_) EXPECT_EQ(write.items.size(), 2 * kExtents / kDonors);
+  ASSERT_EQ(writes_.size(), kDonors * (kDonors - 1));
+  size_t pages = 0;
+  for (size_t index = 0; index < writes_.size(); index += 2) {
+    EXPECT_TRUE(std::ranges::equal(writes_[index].items, writes_[index + 1].items, {},
+                                   &wire::PageItem::version, &wire::PageItem::version));
+    pages += writes_[index].items.size();
+  }
+  EXPECT_EQ(pages, kExtents);
 }
 
 TEST_F(PartitionTest, AWriteThatWentToARescueGoesToANewCopyWithoutATimeout) {

@@ -75,7 +75,6 @@ void Outbox::free_frame(uint32_t slot) {
 void Outbox::set_stage(uint32_t slot, Slot::Stage stage) {
   const Slot::Stage before = std::exchange(slots_[slot].stage, stage);
   slots_[slot].posting = ++last_posting_;
-  if (std::exchange(slots_[slot].partly_sent, false)) --partly_sent_;
   in_flight_ += int{stage == Slot::Stage::sent} - int{before == Slot::Stage::sent};
   if (before == Slot::Stage::blocked) blocked_.erase(slot);
   if (stage == Slot::Stage::blocked) blocked_.insert(slot);
@@ -99,6 +98,17 @@ bool Outbox::stalled(Instant now) const {
   return !acknowledged_ && now - waiting_since_ >= kStalledAfter + 2 * round_trip_;
 }
 
+Copies Outbox::unacknowledged(const Slot& slot, const Copies& targets) const {
+  Copies missing;
+  for (const Copy& target : targets) {
+    const bool acknowledged = std::ranges::any_of(slot.acknowledgements, [&](const Acknowledgement& from) {
+      return from.copy == target.id() && from.generation == context_.map.view()[target.donor()].generation;
+    });
+    if (!acknowledged) missing.push_back(target);
+  }
+  return missing;
+}
+
 Copies Outbox::settle(uint32_t index) {
   const Slot& slot = slots_[index];
   const Extent extent = extent_of(slot.page);
@@ -109,13 +119,7 @@ Copies Outbox::settle(uint32_t index) {
     return {};
   }
   if (context_.map.any_avoided(targets)) context_.map.note_waiter(extent, ExtentMap::Waiter::write);
-  Copies missing;
-  for (const Copy& target : targets) {
-    const bool acknowledged = std::ranges::any_of(slot.acknowledgements, [&](const Acknowledgement& from) {
-      return from.copy == target.id() && from.generation == context_.map.view()[target.donor()].generation;
-    });
-    if (!acknowledged) missing.push_back(target);
-  }
+  Copies missing = unacknowledged(slot, targets);
   if (missing.empty()) {
     // Otherwise a read could be sent to a donor for a version that it was never given.
     FARFENCE_CHECK(slot.version != 0 && slot.version == context_.table.version(slot.page));

@@ -13,8 +13,8 @@ namespace farfence::host {
 // Writes dirty pages back. A page's frame is freed only when its extent's write targets, as they are at that
 // moment, have all acknowledged its version; until then the slot holds it, for the next daemon too.
 //
-// Messages are filled by donor, since scattered pages seldom have both donors in common. So a page may leave
-// for one donor before the other. It stays queued until it has left for all.
+// A page leaves for all its donors at once. One that was wanted back in between would leave its copies
+// different for as long as it stayed dirty, and donors would then rescue its extent without need.
 class Outbox {
  public:
   explicit Outbox(Context& context);
@@ -69,7 +69,6 @@ class Outbox {
     uint8_t readers = 0;  // Workers that are sealing it. It is not reused until they have finished.
     bool resent = false;
     bool shown = false;
-    bool partly_sent = false;
     Page page = 0;
     wire::Version version = 0;  // Zero until first sent.
     Instant first_sent_at = kNever;
@@ -92,9 +91,6 @@ class Outbox {
     uint64_t posting;
     Instant due;
   };
-  struct Candidate : Posting {
-    uint64_t donors;  // A hash of all those that its extent had.
-  };
   // The messages to one page's donors, as they are filled.
   struct Packing {
     Shipment& shipment;
@@ -110,6 +106,7 @@ class Outbox {
   void set_stage(uint32_t slot, Slot::Stage stage);
   void post(std::deque<Posting>& queue, uint32_t slot, Slot::Stage stage, Instant due);
   [[nodiscard]] bool is_live(const Posting& posting) const;
+  [[nodiscard]] Copies unacknowledged(const Slot& slot, const Copies& targets) const;
   // The targets that have not acknowledged. If there is none, frees the frame; if the extent is short of
   // replicas, sets the page aside. In both cases nothing is returned.
   Copies settle(uint32_t slot);
@@ -117,15 +114,14 @@ class Outbox {
   [[nodiscard]] bool overtaken(const Slot& slot, const Copies& missing) const;
   void redirect(Instant now);
   void enqueue(uint32_t slot, Instant now);
-  std::deque<Candidate>& candidates_for(DonorIndex donor);
+  std::deque<Posting>& queued_for(const Copies& copies);
   // Adds messages for the first page of the queue, and fills them with others. False if there is none.
   bool pack(Shipment& shipment, Rank rank, const Lane& lane, Instant now);
-  // For a queued page: the targets that it has yet to leave for. If there is none, it is no longer queued.
-  Copies unsent(uint32_t slot, Instant now);
-  // False if the page needs one of the messages, and must wait for another turn.
+  // For a queued page: the targets that lack it. If there is none, it is no longer queued.
+  Copies unsent(uint32_t slot);
+  // False if the page must wait for shorter messages. One with other targets is passed over.
   bool add_to(Packing& packing, uint32_t slot, const Copies& targets);
-  void begin_sending(uint32_t slot, Instant now);
-  void finish_sending(uint32_t slot, Instant now);
+  void note_sending(uint32_t slot, const Copies& targets, const Packing& packing);
   void free_frame(uint32_t slot);
 
   Context& context_;
@@ -133,13 +129,13 @@ class Outbox {
   std::vector<uint32_t> free_;  // Last in, first out, so that few are ever touched.
   absl::flat_hash_map<Page, uint32_t> slot_of_;
   std::deque<Posting> queued_;
-  absl::flat_hash_map<DonorIndex, std::deque<Candidate>> queued_for_;  // Only an aid to filling messages.
+  // By a hash of their donors. Only an aid to filling messages.
+  absl::flat_hash_map<uint64_t, std::deque<Posting>> queued_for_;
   std::deque<Posting> sent_;
   absl::btree_set<uint32_t> blocked_;
   // By the time of sending. Answers keep their order only on one socket.
   absl::flat_hash_map<std::pair<DonorIndex, const Sender*>, Instant> acknowledged_up_to_;
   size_t in_flight_ = 0;
-  size_t partly_sent_ = 0;
   WriteWindow window_;
   uint64_t last_posting_ = 0;
   uint64_t map_revision_ = 0;

@@ -1,6 +1,5 @@
 // Which of the outbox's pages share a message.
 #include <algorithm>
-#include <ranges>
 
 #include "base/dice.h"
 #include "host/paging/evicting/outbox.h"
@@ -12,38 +11,25 @@ namespace {
 constexpr size_t kPagesPerTurn = 2 * wire::kMaxPagesPerMessage;
 constexpr size_t kMessagesPerTurn = 8;
 constexpr Duration kLongestUnpacedTurn = 80us;
-constexpr size_t kLongestSearch = 64;
 
 bool is_zeros(std::span<const std::byte, kPageBytes> page) {
   return page[0] == std::byte{} && std::memcmp(page.data(), page.data() + 1, kPageBytes - 1) == 0;
-}
-
-// Such pages fill messages of their own. Once out of step for their two donors, all would be sealed twice.
-bool begins_a_run(const PageTable& table, Page page) {
-  const Page last = page + wire::kMaxPagesPerMessage;
-  return last < kArenaPages && table.state(page + 1) == PageState::outbox &&
-         table.state(last) == PageState::outbox;
-}
-
-uint64_t hash_of_donors(const Copies& copies) {
-  uint64_t hash = 0;
-  for (const Copy& copy : copies) hash += scramble(copy.donor());
-  return hash;
 }
 
 }  // namespace
 
 void Outbox::enqueue(uint32_t slot, Instant now) {
   post(queued_, slot, Slot::Stage::queued, now);
-  const Copies copies = context_.map.copies(extent_of(slots_[slot].page));
-  const Candidate candidate{queued_.back(), hash_of_donors(copies)};
-  for (const Copy& copy : copies) candidates_for(copy.donor()).push_back(candidate);
+  const Copies targets = context_.map.write_targets(extent_of(slots_[slot].page));
+  queued_for(unacknowledged(slots_[slot], targets)).push_back(queued_.back());
 }
 
-std::deque<Outbox::Candidate>& Outbox::candidates_for(DonorIndex donor) {
-  std::deque<Candidate>& candidates = queued_for_[donor];
-  while (!candidates.empty() && !is_live(candidates.front())) candidates.pop_front();
-  return candidates;
+std::deque<Outbox::Posting>& Outbox::queued_for(const Copies& copies) {
+  uint64_t hash = 0;
+  for (const Copy& copy : copies) hash += scramble(copy.donor() + 1);
+  std::deque<Posting>& postings = queued_for_[hash];
+  while (!postings.empty() && !is_live(postings.front())) postings.pop_front();
+  return postings;
 }
 
 Shipment Outbox::claim(const Lane& lane, Instant now) {
@@ -79,7 +65,7 @@ bool Outbox::pack(Shipment& shipment, Rank rank, const Lane& lane, Instant now) 
   for (; targets.empty(); queued_.pop_front()) {
     if (queued_.empty()) return false;
     oldest = queued_.front().slot;
-    if (is_live(queued_.front())) targets = unsent(oldest, now);
+    if (is_live(queued_.front())) targets = unsent(oldest);
   }
 
   Duration least_round_trip = round_trip_ = {};
@@ -96,76 +82,52 @@ bool Outbox::pack(Shipment& shipment, Rank rank, const Lane& lane, Instant now) 
                   longest};
   add_to(packing, oldest, targets);
 
-  // Pages with all the same donors go first, as they are sealed only once.
-  const std::deque<Candidate>& similar = candidates_for(donors.front());
-  const uint64_t hash = hash_of_donors(targets);
-  for (const Candidate& candidate : similar | std::views::take(kLongestSearch)) {
-    if (packing.messages.front().items.size() >= packing.most) break;
-    if (candidate.donors == hash && is_live(candidate))
-      add_to(packing, candidate.slot, unsent(candidate.slot, now));
-  }
-  for (const Shipment::Message& message : packing.messages) {
-    std::deque<Candidate>& candidates = candidates_for(message.donor);
-    for (; !candidates.empty() && message.items.size() < packing.most; candidates.pop_front()) {
-      const Candidate& next = candidates.front();
-      if (is_live(next) && !add_to(packing, next.slot, unsent(next.slot, now))) break;
-    }
+  const auto& items = packing.messages.front().items;
+  for (auto& similar = queued_for(targets); !similar.empty() && items.size() < packing.most;
+       similar.pop_front()) {
+    const Posting& next = similar.front();
+    if (is_live(next) && !add_to(packing, next.slot, unsent(next.slot))) break;
   }
 
-  size_t pages = 0;
-  for (const Shipment::Message& message : packing.messages) pages += message.items.size();
-  context_.link.book(turn_, {Direction::out, rank, (pages + donors.size() - 1) / donors.size(), donors}, now);
+  context_.link.book(turn_, {Direction::out, rank, items.size(), donors}, now);
   window_.on_sent(context_.link, least_round_trip);
   return true;
 }
 
-Copies Outbox::unsent(uint32_t index, Instant now) {
+Copies Outbox::unsent(uint32_t index) {
   const Slot& slot = slots_[index];
   if (slot.version == 0 && is_zeros(context_.channel.outbox[index])) {
     context_.table.set_version(slot.page, 0);
     free_frame(index);
     return {};
   }
-  Copies missing = settle(index);
-  if (!slot.partly_sent) return missing;
-  const auto is_sent = [&](const Copy& copy) { return slot.sent_to(copy.id()) != nullptr; };
-  missing.erase(std::ranges::remove_if(missing, is_sent).begin(), missing.end());
-  if (missing.empty()) finish_sending(index, now);
-  return missing;
+  return settle(index);
 }
 
 bool Outbox::add_to(Packing& packing, uint32_t index, const Copies& targets) {
+  const auto has_message = [&](const Copy& copy) {
+    return std::ranges::count(packing.messages, copy.donor(), &Shipment::Message::donor) != 0;
+  };
+  if (targets.size() != packing.messages.size() || !std::ranges::all_of(targets, has_message)) return true;
   Slot& slot = slots_[index];
-  if (!slot.partly_sent && slot.has_new_target(targets)) slot.sendings = {};
+  if (slot.has_new_target(targets)) slot.sendings = {};
   const size_t most = std::min(packing.most, slot.sendings.next_pages(packing.longest));
-  absl::InlinedVector<std::pair<Shipment::Message*, wire::CopyId>, kMaxCopies> places;
-  for (Shipment::Message& message : packing.messages) {
-    const auto* target = std::ranges::find(targets, message.donor, &Copy::donor);
-    if (target == targets.end()) continue;
-    if (message.items.size() >= most) return false;
-    places.emplace_back(&message, target->id());
-  }
-  if (places.empty()) return true;
-  const bool completes = places.size() == targets.size();
-  if (!completes && !slot.partly_sent &&
-      (partly_sent_ >= window_.pages() || begins_a_run(context_.table, slot.page)))
-    return false;
+  if (packing.messages.front().items.size() >= most) return false;
+  packing.most = most;
 
-  if (!slot.partly_sent) begin_sending(index, packing.now);
-  for (const auto& [message, copy] : places) {
-    message->items.push_back(packing.shipment.items.size());
-    message->copies.push_back(copy);
-    slot.sent.at(context_.map.slot_of(extent_of(slot.page), copy)) = {copy, packing.now, packing.socket};
+  note_sending(index, targets, packing);
+  for (Shipment::Message& message : packing.messages) {
+    message.items.push_back(packing.shipment.items.size());
+    message.copies.push_back(std::ranges::find(targets, message.donor, &Copy::donor)->id());
   }
   ++slot.readers;
   packing.shipment.items.push_back({.slot = index, .page = slot.page, .version = slot.version});
-  packing.most = most;
-  if (completes) finish_sending(index, packing.now);
   return true;
 }
 
-void Outbox::begin_sending(uint32_t index, Instant now) {
+void Outbox::note_sending(uint32_t index, const Copies& targets, const Packing& packing) {
   Slot& slot = slots_[index];
+  const Instant now = packing.now;
   if (slot.version == 0) {
     slot.version = context_.fleet.next_version();
     context_.table.set_version(slot.page, slot.version);
@@ -173,12 +135,8 @@ void Outbox::begin_sending(uint32_t index, Instant now) {
   slot.resent = slot.first_sent_at != kNever;
   slot.first_sent_at = std::min(slot.first_sent_at, now);
   slot.sent = {};
-  slot.partly_sent = true;
-  ++partly_sent_;
-}
-
-void Outbox::finish_sending(uint32_t index, Instant now) {
-  Slot& slot = slots_[index];
+  for (const Copy& copy : targets)
+    slot.sent.at(context_.map.slot_of(extent_of(slot.page), copy.id())) = {copy.id(), now, packing.socket};
   if (in_flight_ == 0 && !slot.resent) waiting_since_ = now;
   slot.sent_at = now;
   slot.sendings.add(now);
