@@ -170,6 +170,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [program-costs](program-costs.md) | What real programs pay |
 | [baselines-0.5](baselines-0.5.md) | Benchmarks with the fleet's loads, and 0.5.0's figures in them |
 | [timing-the-new-miss-path](timing-the-new-miss-path.md) | The rebuilt miss path and donor, timed alternately with the old ones |
+| [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | The causes of flaky fault tests |
 | [quota-figures](quota-figures.md) | The controller's figures |
 | [scale](scale.md), [scale-runs](scale-runs.md) | The fleet model, and the runs at scale |
 | [snapshots-and-restarts](snapshots-and-restarts.md) | Snapshots, large hosts and rolling restarts |

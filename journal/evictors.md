@@ -25,7 +25,7 @@ A bare probe of the whole path, with 256 threads and 14 cores for its host, made
   They are clones of the evictor, which dismisses them before any errand or change of identity. That one rule keeps what a single thread guaranteed.
   None starts once the program has put a new filter on all threads, though a filter that comes between that check and the `clone` is [not seen](bugs/filter-races-an-assistant.md).
 - **The slack follows the rate:** 8 ms of frames, up to an eighth of the quota. It never comes out of a reservation, so a run whose limit is its reservation still has a thirty-second, and at most 2,048.
-- **Messages are filled by donor.** The oldest page names the donors. Pages with the same ones go first, since they are sealed once. Others fill what is left, and are sealed again for their other donor.
+- **Messages are filled with pages that have the same donors.** The oldest page names them. Filling what was left with pages that share just one donor [caused needless rescues](tests-that-failed-by-chance.md), and was taken out. The figures below are from before that.
 
 ## Following the bottleneck
 

@@ -162,6 +162,11 @@ bool Fleet::hear_afresh(Instant since, Health worst, Instant now) {
   return heard;
 }
 
+Duration Fleet::waited_for_donors(Instant since, Instant now) const {
+  const std::lock_guard lock(state_.mutex);
+  return now - std::max(since, state_.last_departure);
+}
+
 uint32_t Fleet::unsafe_extents() const {
   if (restoring_) return UINT32_MAX;
   int64_t out_of_reach = -state_.thirds.out_of_reach;

@@ -51,6 +51,9 @@ class Fleet {
   // Asks those that have not, so call it again until it says yes. One that is down is waited for only
   // briefly.
   [[nodiscard]] bool hear_afresh(Instant since, Health worst, Instant now);
+  // How long a call that was refused then has waited for donors. Each that leaves has its own time to return,
+  // or restarts that overlap would add up to an outage.
+  [[nodiscard]] Duration waited_for_donors(Instant since, Instant now) const;
 
   // All that a fault or a write-back asks of the fleet follows. None of it takes a lock.
 

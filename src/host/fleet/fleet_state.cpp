@@ -30,6 +30,7 @@ void FleetState::update(DonorIndex donor, const DonorView& changed) {
   if (changed.health == Health::down) {
     for (LastWord& word : words) word.directory_digest = 0;
   }
+  if (view[donor].up() && !changed.up()) last_departure = last_tick;
   view[donor] = changed;
   ++revision;
 }

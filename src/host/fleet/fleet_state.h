@@ -83,7 +83,8 @@ struct FleetState {
   uint64_t last_request = options.incarnation << 32;  // Its id.
   uint64_t last_upheaval = 0;  // The last request before a donor was found to have lost something.
   Instant last_tick{};
-  bool watching = false;  // Until then, partitions may still restore copies, even of a gone donor.
+  Instant last_departure{};  // When a donor last ceased to be up.
+  bool watching = false;     // Until then, partitions may still restore copies, even of a gone donor.
 };
 
 }  // namespace farfence::host

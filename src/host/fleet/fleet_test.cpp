@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/mapping.h"
+#include "host/replicas/clone_room.h"
 #include "host/replicas/commitment.h"
 #include "host/replicas/repair.h"
 #include "host/replicas/replicas.h"
@@ -331,6 +332,21 @@ TEST_F(FleetTest, RestartsThatOverlapRefuseNoAllocation) {
   }
   for (FakeDonor& donor : donors_) donor = {};
   EXPECT_EQ(verdict_within(commitment, 1s), channel::Refusal::none);
+}
+
+TEST_F(FleetTest, RestartsThatOverlapRefuseNoRoomForClones) {
+  Commitment commitment = commit(12);
+  ASSERT_EQ(verdict_within(commitment, 1s), channel::Refusal::none);
+  donors_[0].committed = 32;  // So each of its copies must move, to whichever donor lacks that extent.
+  donors_[1].alive = false;
+  run_for(1s);
+  CloneRoom room(replicas_.map, replicas_.grants, fleet_, Claim::latency, now_);
+  const auto is_refused = [&] { return room.step(now_) == channel::Refusal::capacity; };
+  ASSERT_FALSE(run_until(is_refused, 1500ms));
+  donors_[2].alive = false;
+  fleet_.suspect(2);
+  EXPECT_FALSE(run_until(is_refused, 2800ms));
+  EXPECT_TRUE(run_until(is_refused, 2s));
 }
 
 TEST_F(FleetTest, AnAllocationThatOneDonorsReturnMakesPossibleWaitsForNoOther) {

@@ -27,13 +27,15 @@ void CloneRoom::enter(Stage stage, Instant now) {
 
 std::optional<Refusal> CloneRoom::step(Instant now) {
   if (std::erase_if(moving_, [&](Extent extent) { return map_.settled(extent); }) != 0) progress_at_ = now;
-  const bool patient = now - progress_at_ < Commitment::kPatience;
   if (stage_ == Stage::moving) {
-    if (!patient) return Refusal::none;  // A failure has overtaken the plan.
+    if (now - progress_at_ >= Commitment::kPatience)
+      return Refusal::none;  // A failure has overtaken the plan.
     start_moves();
     if (moving_.empty()) enter(Stage::freeing, now);
     return std::nullopt;
   }
+  const bool patient = fleet_.waited_for_donors(progress_at_, now) < Commitment::kPatience &&
+                       now - progress_at_ < Standstill::kLongest;
   if (now < asked_at_ || (!fleet_.hear_afresh(asked_at_, awaited_, now) && patient)) return std::nullopt;
   if (stage_ == Stage::freeing) return Refusal::none;
   if (plan()) {

@@ -38,9 +38,10 @@ std::optional<Refusal> Commitment::judge(Budget& budget, Instant now) {
   const auto drains_known = std::ranges::count_if(map_.view(), &DonorView::draining);
   if (std::exchange(drains_known_, drains_known) < drains_known) abandon();
 
-  note_comings_and_goings(now);
+  note_comings_and_goings();
   if (refused_at_ > now) return std::nullopt;
-  const bool patient = now - patient_since_.value_or(now) < kPatience && !standstill_.too_long();
+  const bool patient =
+      fleet_.waited_for_donors(patient_since_.value_or(now), now) < kPatience && !standstill_.too_long();
   if (refused_at_ && !informed_) {
     if (!fleet_.hear_afresh(*refused_at_, Health::down, now) && patient) return std::nullopt;
     informed_ = true;
@@ -71,13 +72,11 @@ std::optional<Refusal> Commitment::judge(Budget& budget, Instant now) {
   return Refusal::none;
 }
 
-// Each donor has its own time to return. Otherwise restarts that overlap would add up to an outage.
-// One that has returned may have the room, and only a refusal has to wait for word of the others.
-void Commitment::note_comings_and_goings(Instant now) {
+// A donor that has returned may have the room, and only a refusal has to wait for word of the others.
+void Commitment::note_comings_and_goings() {
   was_up_.resize(map_.view().size());
   for (size_t donor = 0; donor < was_up_.size(); ++donor) {
     const bool up = map_.view()[donor].up();
-    if (was_up_[donor] && !up && patient_since_) patient_since_ = now;
     if (was_up_[donor] && !up) all_granted_ = false;
     if (!was_up_[donor] && up) refused_at_.reset();
     was_up_[donor] = up;

@@ -25,7 +25,7 @@ class Commitment {
   static constexpr Duration kRestWhileDonorsGrow = 100ms;
 
  private:
-  void note_comings_and_goings(Instant now);
+  void note_comings_and_goings();
   std::optional<channel::Refusal> judge(Budget& budget, Instant now);
   // Goes on with a pass over the extents. Nothing until that has ended.
   std::optional<channel::Refusal> place_missing(Budget& budget, Instant now);
@@ -45,7 +45,7 @@ class Commitment {
   bool all_granted_ = false;  // So far in this pass.
   bool abandoned_ = false;    // Until those that were opened are closed again.
   std::optional<channel::Refusal> verdict_;
-  std::optional<Instant> patient_since_;  // The first refusal, or a donor's later departure.
+  std::optional<Instant> patient_since_;  // The first refusal.
   std::optional<Instant> refused_at_;
   std::vector<bool> was_up_;  // By donor, at the last step.
   Standstill standstill_;

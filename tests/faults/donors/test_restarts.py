@@ -48,9 +48,22 @@ def test_every_donor_stays_dead_for_a_while(rig):
 def test_donors_restart_at_random_moments(rig):
     rig.load(roles="rwsaf")
     dice = random.Random(1)
+    seen_at = dict.fromkeys(rig.donors, time.monotonic())
+
+    def is_up(donor):
+        return any(view["name"] == donor and view["state"] == "up" for view in rig.node("host0").get("donors", []))
+
     for _ in range(30):
         time.sleep(dice.uniform(0, 0.2))
-        rig.restart(*dice.sample(rig.donors, dice.randint(1, 2)))
+        victims = dice.sample(rig.donors, dice.randint(1, 2))
+        for donor in victims:
+            # One that is killed as it starts, again and again, is away for so long that refusals are right.
+            if time.monotonic() - seen_at[donor] > 1:
+                wait_until(lambda: is_up(donor))
+                seen_at[donor] = time.monotonic()
+        rig.kill(*victims)
+        for donor in victims:
+            rig.start_node(donor, own_session=True)
     rig.await_progress()
     rig.verify()
 
