@@ -115,7 +115,7 @@ uint64_t Borrower::read_batches(uint64_t count, Instant end) {
 
 Reads Borrower::read_at(double rate, Instant end) {
   struct Asked {
-    uint64_t id = 0;
+    uint64_t id = UINT64_MAX;  // Zero is that of other phases' heartbeats.
     Instant at;
     Page page = 0;
   };
