@@ -10,18 +10,18 @@ class Reads {
  public:
   explicit Reads(const Context& context) : context_(context) {}
 
-  void add(CopyRef copy, Page page);
+  void add(CopyRef copy, Page page, bool hedge = false);
   // Leaves the messages in the lane, for the caller to flush.
   void compose(Lane& lane);
 
  private:
   struct Read {
-    DonorIndex donor;
+    std::pair<DonorIndex, bool> message;  // Its donor, and whether it is a hedge.
     wire::PageItem item;
   };
 
   const Context& context_;
-  absl::InlinedVector<Read, 32> reads_;  // By donor.
+  absl::InlinedVector<Read, 32> reads_;  // By message.
 };
 
 }  // namespace farfence::host
