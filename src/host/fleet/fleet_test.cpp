@@ -340,7 +340,8 @@ TEST_F(FleetTest, RestartsThatOverlapRefuseNoRoomForClones) {
   donors_[0].committed = 32;  // So each of its copies must move, to whichever donor lacks that extent.
   donors_[1].alive = false;
   run_for(1s);
-  CloneRoom room(replicas_.map, replicas_.grants, fleet_, Claim::latency, now_);
+  Standstill standstill;
+  CloneRoom room(replicas_.map, replicas_.grants, fleet_, Claim::latency, standstill, now_);
   const auto is_refused = [&] { return room.step(now_) == channel::Refusal::capacity; };
   ASSERT_FALSE(run_until(is_refused, 1500ms));
   donors_[2].alive = false;

@@ -16,8 +16,15 @@ constexpr Duration kTimeApart = 1h;
 
 }  // namespace
 
-CloneRoom::CloneRoom(ExtentMap& map, Grants& grants, Fleet& fleet, Claim claim, Instant now)
-    : map_(map), grants_(grants), fleet_(fleet), claim_(claim), progress_at_(now), asked_at_(now) {}
+CloneRoom::CloneRoom(ExtentMap& map, Grants& grants, Fleet& fleet, Claim claim, Standstill& standstill,
+                     Instant now)
+    : map_(map),
+      grants_(grants),
+      fleet_(fleet),
+      claim_(claim),
+      standstill_(standstill),
+      progress_at_(now),
+      asked_at_(now) {}
 
 void CloneRoom::enter(Stage stage, Instant now) {
   stage_ = stage;
@@ -34,8 +41,9 @@ std::optional<Refusal> CloneRoom::step(Instant now) {
     if (moving_.empty()) enter(Stage::freeing, now);
     return std::nullopt;
   }
-  const bool patient = fleet_.waited_for_donors(progress_at_, now) < Commitment::kPatience &&
-                       now - progress_at_ < Standstill::kLongest;
+  standstill_.step(now);
+  const bool patient =
+      fleet_.waited_for_donors(progress_at_, now) < Commitment::kPatience && !standstill_.too_long();
   if (now < asked_at_ || (!fleet_.hear_afresh(asked_at_, awaited_, now) && patient)) return std::nullopt;
   if (stage_ == Stage::freeing) return Refusal::none;
   if (plan()) {
@@ -45,6 +53,7 @@ std::optional<Refusal> CloneRoom::step(Instant now) {
   }
   if (fleet_.room.may_fit_later(map_.open_extents().size(), map_.wanted())) {
     enter(Stage::asking, now + Commitment::kRestWhileDonorsGrow);
+    standstill_.end();
     return std::nullopt;
   }
   const bool all_accounted_for =

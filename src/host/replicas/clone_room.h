@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "host/replicas/grants.h"
+#include "host/replicas/standstill.h"
 
 namespace farfence::host {
 
@@ -13,7 +14,7 @@ namespace farfence::host {
 // Nothing moves unless every clone will then fit, by fresh word from every donor that may still answer.
 class CloneRoom {
  public:
-  CloneRoom(ExtentMap& map, Grants& grants, Fleet& fleet, Claim claim, Instant now);
+  CloneRoom(ExtentMap& map, Grants& grants, Fleet& fleet, Claim claim, Standstill& standstill, Instant now);
 
   // Call after every event, and again soon, until it gives the verdict.
   // No refusal means that cloning is worth another try.
@@ -35,6 +36,7 @@ class CloneRoom {
   Grants& grants_;
   Fleet& fleet_;
   Claim claim_;
+  Standstill& standstill_;  // The whole fork's.
   Stage stage_ = Stage::asking;
   Instant progress_at_;
   Instant asked_at_;

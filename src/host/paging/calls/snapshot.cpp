@@ -189,7 +189,8 @@ std::optional<Refusal> Snapshot::on_clones_missing(Instant now) {
   start_again(now);
   if (context_.map.revision() != revision_at_cloning_) return std::nullopt;  // A donor failed, not refused.
   if (++refusals_ > kMostRefusals) return Refusal::capacity;
-  room_.emplace(context_.map, context_.replicas.grants, context_.fleet, claim_, now);
+  room_.emplace(context_.map, context_.replicas.grants, context_.fleet, claim_, repair_wait_.standstill(),
+                now);
   return std::nullopt;
 }
 
