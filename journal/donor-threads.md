@@ -47,6 +47,9 @@ Bulk threads still share one socket, because hosts' trials rely on a queue delay
 After 32 requests without a pause, a thread empties its socket into a queue for each host, and serves those in turn, by pages. A repeat of a waiting read is dropped.
 It takes in at most four for each that it answers, so a flood of over four times its pace queues in the socket again, unfairly. A hedge still adds a read at the other donor.
 
+The commit "Let a donor that is far behind drop hedges" marked them, and dropped them behind 64 waiting requests. We held three donors to a quarter of a core in all, and 400 threads missed on them, in three runs each, in turn.
+That made 45-51 thousand misses a second, against 45-48 without it, and the same p99 of 30-35 ms. So it was taken out again. Our guess is that a donor that lacks cores also answers heartbeats late, and a hedge waits three of their round trips.
+
 ## Spinners and lighter threads
 
 A spinner offers its core every 8 µs, but Linux does not give it to a lighter thread. More spinners thus starved the bulk threads, wherever donors had few cores. Those threads now watch how long they wait for a core. Each cell is one run of `bench full-host`, with 16 services.

@@ -2,13 +2,13 @@
 
 #include <xxhash.h>
 
-#include "donor/read_in.h"
+#include "wire/codec.h"
+#include "wire/pages.h"
 
 namespace farfence::donor {
 
 void Backlog::add(const net::Request& request) {
   const Bytes message = request.message;
-  if (digests_.size() >= kTooManyForHedges && read_in(message).hedge != 0) return;
   const auto [found, is_new] = queues_.try_emplace(request.path.session);
   Queue& queue = found->second;
   if (queue.bytes >= kMostBytesOfHost) return;

@@ -14,11 +14,8 @@ namespace farfence::donor {
 class Backlog {
  public:
   static constexpr size_t kMostBytesOfHost = 128 << 10;  // Over a thousand reads of a page.
-  static constexpr size_t kTooManyForHedges =
-      64;  // They take about as long as a host waits before it hedges.
 
-  // Drops it if the same request waits already, if its host has too many here, or if it is a hedge that would
-  // come too late to help. The host asks again.
+  // Drops it if the same request waits already, or its host has too many here. The host asks again.
   void add(const net::Request& request);
   std::optional<KeptRequest> take();
   [[nodiscard]] bool empty() const { return turns_.empty(); }

@@ -3,7 +3,6 @@
 #include "base/spinner.h"
 #include "base/thread_room.h"
 #include "donor/backlog.h"
-#include "donor/read_in.h"
 #include "donor/thread_count.h"
 #include "net/waiter.h"
 #include "wire/codec.h"
@@ -60,7 +59,13 @@ class Intake {
 
 }  // namespace
 
-bool holds_up_scan(Bytes request) { return read_in(request).holds_up_scan != 0; }
+bool holds_up_scan(Bytes request) {
+  wire::Reader reader(request);
+  const auto* header = reader.take<wire::Header>();
+  const auto* read =
+      header != nullptr && header->kind == wire::Kind::read ? reader.take<wire::Read>() : nullptr;
+  return read != nullptr && read->holds_up_scan != 0;
+}
 
 uint32_t Readers::most_threads(Traffic traffic) {
   const uint32_t cores = std::min(usable_cores(), 16U);

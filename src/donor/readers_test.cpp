@@ -8,14 +8,13 @@
 #include "donor/thread_count.h"
 #include "net/test_cluster.h"
 #include "wire/codec.h"
-#include "wire/pages.h"
 
 namespace farfence::donor {
 namespace {
 
-void add_read(Backlog& backlog, uint64_t host, uint64_t id, uint16_t pages = 1, const wire::Read& read = {}) {
+void add_read(Backlog& backlog, uint64_t host, uint64_t id, uint16_t pages = 1) {
   wire::Writer writer;
-  writer.put(wire::Header{.kind = wire::Kind::read, .count = pages, .id = id}).put(read);
+  writer.put(wire::Header{.kind = wire::Kind::read, .count = pages, .id = id});
   backlog.add({.path = {.session = host}, .message = writer.bytes()});
 }
 
@@ -41,14 +40,6 @@ TEST(Backlog, ARepeatIsAnsweredOnlyIfTheFirstHasLeft) {
     for (const uint64_t host : {1, 1, 2, 1}) add_read(backlog, host, 7);
     EXPECT_EQ(take_pages(backlog), (std::map<uint64_t, size_t>{{1, 1}, {2, 1}}));
   }
-}
-
-TEST(Backlog, AHedgeIsAnsweredOnlyIfFewRequestsWait) {
-  Backlog backlog;
-  add_read(backlog, 1, 0, 1, {.hedge = 1});
-  for (uint64_t id = 0; id < 100; ++id) add_read(backlog, 2, id);
-  add_read(backlog, 3, 0, 1, {.hedge = 1});
-  EXPECT_EQ(take_pages(backlog), (std::map<uint64_t, size_t>{{1, 1}, {2, 100}}));
 }
 
 TEST(Backlog, AFloodLosesOnlyItsOwnRequests) {

@@ -23,8 +23,6 @@ struct Read {
   // again in this way, so that the donor finds the damage.
   uint64_t checked = 0;
   uint64_t may_shorten = 0;  // Not zero if the reply may leave blank blocks out.
-  // Not zero if an earlier request may yet be answered. A donor that is far behind drops this one.
-  uint64_t hedge = 0;
 };
 
 // read: asks for this version or a later one; the reply gives the version sent.

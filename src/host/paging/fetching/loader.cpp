@@ -194,13 +194,12 @@ Instant Loader::retry(Page page, Load& load, Reads& reads, Instant now) {
   }
   const Copies order = context_.map.read_order(extent_of(page));
   if (order.empty()) return now + kLongestHedge;  // Repair is about to declare it lost.
-  const bool overdue = load.attempts != 0 && load.due != Instant{};
-  if (overdue) context_.fleet.suspect(load.donor);
+  if (load.attempts != 0 && load.due != Instant{}) context_.fleet.suspect(load.donor);
   const Copy& copy = load.attempts == 0 ? order[0] : copy_after(order, load.donor);
   if (load.attempts == 0 && load.speculative && context_.run.latency_class) {
     ask_with_neighbours(copy, page, reads, now);
   } else {
-    reads.add(copy.ref, page, overdue && now - load.wanted_at < kLongestHedge);
+    reads.add(copy.ref, page);
   }
   load.donor = copy.donor();
   if (load.attempts < UINT8_MAX) ++load.attempts;

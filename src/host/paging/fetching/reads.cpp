@@ -4,29 +4,26 @@
 
 namespace farfence::host {
 
-void Reads::add(CopyRef copy, Page page, bool hedge) {
-  const std::pair<DonorIndex, bool> message(DonorIndex(copy.donor), hedge);
+void Reads::add(CopyRef copy, Page page) {
+  const DonorIndex donor = copy.donor;
   const wire::PageItem item{.copy = copy.id,
                             .version = context_.table.version(page),
                             .tag = page,
                             .offset = static_cast<uint16_t>(page % kExtentPages)};
-  reads_.insert(std::ranges::upper_bound(reads_, message, {}, &Read::message), {message, item});
+  reads_.insert(std::ranges::upper_bound(reads_, donor, {}, &Read::donor), {donor, item});
 }
 
 void Reads::compose(Lane& lane) {
   for (std::span rest(reads_); !rest.empty();) {
-    const auto [donor, hedge] = rest.front().message;
+    const DonorIndex donor = rest.front().donor;
     uint16_t count = 1;
-    while (count < std::min(rest.size(), wire::kMaxPagesPerMessage) &&
-           rest[count].message == rest.front().message)
-      ++count;
+    while (count < std::min(rest.size(), wire::kMaxPagesPerMessage) && rest[count].donor == donor) ++count;
     if (const Address address = context_.address_of(donor); address != Address{}) {
       const Traffic traffic = context_.run.latency_class ? Traffic::urgent : Traffic::batch;
       wire::Writer& writer =
           lane.outgoing.add(address, traffic, {.kind = wire::Kind::read, .count = count, .id = donor})
               .put(wire::Read{.holds_up_scan = context_.scanning ? 1U : 0,
-                              .may_shorten = context_.run.compress ? 1U : 0,
-                              .hedge = hedge ? 1U : 0});
+                              .may_shorten = context_.run.compress ? 1U : 0});
       for (const Read& read : rest.first(count)) writer.put(read.item);
     }
     rest = rest.subspan(count);

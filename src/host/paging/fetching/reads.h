@@ -10,18 +10,18 @@ class Reads {
  public:
   explicit Reads(const Context& context) : context_(context) {}
 
-  void add(CopyRef copy, Page page, bool hedge = false);
+  void add(CopyRef copy, Page page);
   // Leaves the messages in the lane, for the caller to flush.
   void compose(Lane& lane);
 
  private:
   struct Read {
-    std::pair<DonorIndex, bool> message;  // Its donor, and whether it is a hedge.
+    DonorIndex donor;
     wire::PageItem item;
   };
 
   const Context& context_;
-  absl::InlinedVector<Read, 32> reads_;  // By message.
+  absl::InlinedVector<Read, 32> reads_;  // By donor.
 };
 
 }  // namespace farfence::host
