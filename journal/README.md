@@ -86,6 +86,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 |---|---|
 | [fork-in-the-client](fork-in-the-client.md) | Fork is served inside the system call |
 | [guarded-pages](guarded-pages.md) | A child's inherited pages are write-protected |
+| [headroom](headroom.md) | Pins, locks and snapshots draw on one amount, and on what the cgroup has free |
 | [unserved-children](unserved-children.md) | What has far memory but no partition is killed |
 | [births](births.md) | A new partition uses what was made ready |
 | [fair-births](fair-births.md) | Runs take turns at making processes |

@@ -1,4 +1,4 @@
-# Workers that each lock a little are killed instead of refused (open)
+# Workers that each lock a little were killed instead of refused
 
 **Found by:** A model, testing the clients.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `Arena::may_lock` allows 4 MiB to each process, but the overdraft that backs it is the run's.
 
-**Still open.** The daemon would have to count a run's locks and refuse the excess, which takes away the 4 MiB that the manual promises to each process. Granting them all would take neighbours' frames.
+**Fix.** `mlock` asks the daemon, which counts the run's locks against its [headroom](../headroom.md). What it has granted can always be overdrawn.
 
-**Test.** `test_workers_that_each_lock_a_little_are_refused_or_live` in `tests/programs/behaviour/test_staged.py`, expected to fail.
+**Cost.** The least that can be locked is 4 MiB for each run, and no longer for each process.
+
+**Test.** `test_workers_that_each_lock_a_little_are_refused_or_live` in `tests/programs/behaviour/test_staged.py`.

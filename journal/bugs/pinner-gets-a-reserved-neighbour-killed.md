@@ -1,4 +1,4 @@
-# A run that pins past its part of a cgroup gets a reserved neighbour killed (open)
+# A run that pins past its part of a cgroup got a reserved neighbour killed
 
 **Found by:** A model, testing [the fix that makes room for pins](pinner-overfills-its-cgroup.md).
 
@@ -7,6 +7,8 @@
 **Cause.** The overdraft for pins is bounded by an eighth of the cache, and not by the cgroup.
 
 **Tried, and undone.** The overdraft had to fit the run's part of its cgroup too, and the pinner was then killed in the service's place. But a tester showed that this part can be far below what the cgroup has free.
-A reserved service with 56 MiB pinned was killed in a half-empty cgroup, once a neighbour had ten sleeping children. That is worse, since it takes no misbehaving program. Bounding pins by the cgroup's real use is untried.
+A reserved service with 56 MiB pinned was killed in a half-empty cgroup, once a neighbour had ten sleeping children. That is worse, since it takes no misbehaving program.
 
-**Test.** `test_pins_beyond_its_cgroups_room_cost_a_reserved_neighbour_nothing` in `tests/faults/cache/test_room_for_pins.py`, expected to fail.
+**Fix.** An overdraft takes only [what the cgroup is measured to have free](../headroom.md).
+
+**Test.** `test_pins_beyond_its_cgroups_room_cost_a_reserved_neighbour_nothing` in `tests/faults/cache/test_room_for_pins.py`.

@@ -1,4 +1,4 @@
-# With `--limit` at `--reserve`, a snapshot's child is slow (open)
+# With `--limit` at `--reserve`, a snapshot's child was slow
 
 **Found by:** a model, timing [Redis's snapshots](../owners.md).
 
@@ -8,6 +8,6 @@
 But a parent that rewrote 24 MiB under a limit of 32 left its run at 49 MiB, with nothing to bring it down, since the daemon does not see a parent's copies.
 Ending the grace by the parent's count of faults was weighed, and not built. It would need polling, and would help neither a parent that writes nor a heap larger than the reservation.
 
-**Why it stays.** The frames could come only from the owner's reservation, or from beyond the limit that the user set, and each breaks a promise. Its run's overdraft is no better, since pinned pages and stalled reads rely on it.
+**Fix.** The owner's relatives may pass the limit by their run's [headroom](../headroom.md). They get real frames for that, so the overdraft is still there for pins.
 
-**Test,** expected to fail: `test_a_snapshots_child_has_room_to_work_when_the_limit_is_the_reservation`, in `tests/faults/cache/test_kept_reservations.py`.
+**Test.** `test_a_snapshots_child_has_room_to_work_when_the_limit_is_the_reservation`, in `tests/faults/cache/test_kept_reservations.py`.

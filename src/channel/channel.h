@@ -85,6 +85,7 @@ enum class Call : uint32_t {
   unpoison,         // A discard that also clears poison which the process has put there itself.
   fork_confirm,     // The answer's value is the ticket, if orders have been stopped ever since fork_begin.
   fork_try,         // As fork_begin, but it answers with no ticket rather than wait long for repair.
+  lock,             // The answer's value is 1 if the process may have `locked_pages` locked.
 };
 
 enum class Refusal : uint32_t {
@@ -287,7 +288,9 @@ struct Channel {
   alignas(64) std::atomic<uint32_t> evictor_bell;
   alignas(64) std::atomic<uint64_t> daemon_incarnation;  // Changes when a new daemon takes over.
   Ends ends;
-  std::atomic<uint32_t> assistants;  // By the process: threads that carry out orders beside the evictor.
+  std::atomic<uint32_t> assistants;     // By the process: threads that carry out orders beside the evictor.
+  std::atomic<uint32_t> locked_pages;   // By the process, which calls `lock` whenever it raises this.
+  std::atomic<bool> guarded_as_parent;  // By the daemon: `guarded` counts, though this may be no child.
   alignas(kPartBytes) std::array<Order, kOrders> orders;
   alignas(kPartBytes) Mailbox mailbox;
   alignas(kPartBytes) Drops drops;
@@ -309,7 +312,7 @@ struct Channel {
   // By the daemon: the page is mapped; and a write to it would not fault either.
   alignas(kPageBytes) PageBits resident;
   alignas(kPageBytes) PageBits unprotected;
-  // By the daemon: a child of fork inherited the page dirty, and it may be write-protected all the same.
+  // By the daemon: the page was dirty at a fork, and it may be write-protected all the same.
   alignas(kPageBytes) PageBits guarded;
   // By the daemon: the page may hold something. Set before it is installed, and cleared once it is discarded.
   alignas(kPageBytes) PageBits used;

@@ -37,6 +37,7 @@ add_library(farfence_pager STATIC
   paging/fetching/reads.cpp
   paging/inherited_pages.cpp
   paging/page_table.cpp
+  paging/parents_copies.cpp
   paging/partition.cpp
   pools/pool.cpp
   pools/pooled_partition.cpp

@@ -13,11 +13,18 @@ namespace {
 using bench::must;
 
 constexpr uint64_t kFrames = 16384;
+constexpr uint64_t kWindow = 384;
+constexpr uint64_t kHeadroom = 2048;
 
 channel::RunSpec spec(std::string_view name, uint64_t reserve_frames = 0, uint64_t limit_frames = 0) {
   return {.name = Name::from(name),
           .reserve_bytes = reserve_frames * kPageBytes,
           .limit_bytes = limit_frames * kPageBytes};
+}
+
+channel::RunSpec with_headroom(channel::RunSpec run, uint64_t frames) {
+  run.headroom_bytes = frames * kPageBytes;
+  return run;
 }
 
 // Touches its pages at random, 50 in a millisecond.
@@ -244,12 +251,12 @@ TEST_F(LedgerTest, BusyChildrenTakeNothingOfTheOwnersReservation) {
     }
     const uint64_t others = forked.process.account().allowance() + spawned.process.account().allowance();
     EXPECT_GE(others, 380);
-    EXPECT_LE(others, limit == 8000 ? 384 : (limit == 0 ? kFrames : limit) - 8000 + 128);
+    EXPECT_LE(others, limit == 0 ? kFrames - 8000 + 128 : kWindow + kHeadroom);
     EXPECT_LE(total_allowance(), kFrames);
   }
 }
 
-TEST_F(LedgerTest, OnlyRelativesGetAWindowBeyondTheLimit) {
+TEST_F(LedgerTest, OnlyRelativesGetAWindowAndTheHeadroomBeyondTheLimit) {
   const auto run = open(spec("service", 8000, 8000));
   const Reader& owner = start(run, 2 * kFrames);
   run_for(1s);
@@ -257,7 +264,7 @@ TEST_F(LedgerTest, OnlyRelativesGetAWindowBeyondTheLimit) {
   EXPECT_LT(alone, 8000 + 384);
   const Reader& child = start(run, 2 * kFrames, owner.process.held());
   run_for(1s);
-  EXPECT_EQ(child.process.account().target(), 384);
+  EXPECT_EQ(child.process.account().target(), kWindow + kHeadroom);
   EXPECT_EQ(owner.process.account().target(), alone);
   readers_.pop_back();
   run_for(1s);
@@ -506,6 +513,92 @@ TEST_F(LedgerTest, AnOverdraftWithinTheCacheStaysWithinTheCgroup) {
   run->confine(std::nullopt, {.now = 256, .at_most = 256});
   host::FrameAccount& account = start(run, 1).process.account();
   while (account.overdraw(32, host::Overdraft::within_cache)) ASSERT_LE(account.allowance(), 256);
+}
+
+TEST_F(LedgerTest, OverdraftsOfAllRunsShareWhatTheirCgroupHasFree) {
+  const host::Room room{.now = 256, .unused = std::make_shared<std::atomic<uint64_t>>(100)};
+  const auto overdraws = [&](const char* name) {
+    const auto run = open(spec(name));
+    run->confine(std::nullopt, room);
+    return start(run, 1).process.account().overdraw(64, host::Overdraft::for_pins);
+  };
+  EXPECT_TRUE(overdraws("first"));
+  EXPECT_FALSE(overdraws("second"));
+}
+
+TEST_F(LedgerTest, HeadroomIsLentUntilAChildNeedsItAndNeverGoesToTheOwner) {
+  const auto run = open(with_headroom(spec("service", 3000, 3000), 11000));
+  const Reader& owner = start(run, 2 * kFrames);
+  const Reader& hog = start(open(spec("hog")), 12000);
+  run_for(3s);
+  EXPECT_GT(hog.process.held(), 11500);
+  const Reader& child = start(run, 2 * kFrames, owner.process.held());
+  run_for(2s);
+  EXPECT_GE(child.process.account().allowance(), 11000);
+  EXPECT_LT(owner.process.held(), 3000 + kWindow);
+  EXPECT_LE(total_allowance(), kFrames);
+  readers_.pop_back();
+  run_for(3s);
+  EXPECT_GT(hog.process.held(), 11500);
+}
+
+TEST_F(LedgerTest, HeadroomIsAdmittedAsAReservationIs) {
+  auto first = open(with_headroom(spec("first", 3000), 9000));
+  EXPECT_FALSE(cache_->open_run(spec("second", 5000), {}, now_));
+  EXPECT_FALSE(cache_->open_run(with_headroom(spec("second"), 5000), {}, now_));
+  EXPECT_FALSE(first->change({.headroom_bytes = UINT64_MAX}, now_));
+  first.reset();
+  EXPECT_TRUE(cache_->open_run(with_headroom(spec("second"), 12000), {}, now_));
+}
+
+TEST_F(LedgerTest, ARunsProcessesShareWhatItMayLock) {
+  for (const uint64_t stated : {0, 3000}) {
+    restart({});
+    const auto run = open(with_headroom(spec("pool", 0, 1024), stated));
+    host::FrameAccount& first = start(run, 1).process.account();
+    host::FrameAccount& second = start(run, 1).process.account();
+    EXPECT_TRUE(first.lock(stated + 768));
+    first.report({.locked = kFrames});
+    EXPECT_FALSE(second.lock(257));
+    EXPECT_TRUE(second.lock(256));
+    first.report({.locked = 0});
+    EXPECT_TRUE(second.lock(stated + 1024));
+  }
+}
+
+TEST_F(LedgerTest, ALockStaysGrantedWhenTheQuotaFalls) {
+  const auto run = open(spec("locker"));
+  Reader& locker = start(run, 2 * kFrames);
+  run_for(1s);
+  ASSERT_TRUE(locker.process.account().lock(7000));
+  ASSERT_TRUE(run->change(spec("locker", 0, 256), now_));
+  EXPECT_TRUE(locker.process.account().overdraw(7000, host::Overdraft::for_pins));
+}
+
+TEST_F(LedgerTest, ResizingTakesFramesFromNeighboursOnlyAndGivesThemBack) {
+  const Reader& service = start(open(spec("service", 4000, 4000)), kFrames);
+  start(open(spec("hog")), 4 * kFrames);
+  open(spec("ended", 8000));
+  for (const uint64_t frames : {kFrames, kFrames / 2, 2 * kFrames}) {
+    cache_->resize(frames * kPageBytes);
+    run_for(2s);
+    EXPECT_GE(service.process.held(), 4000);
+    EXPECT_LE(total_allowance(), frames);
+    EXPECT_GE(total_allowance(), frames == kFrames ? 7500 : frames - 500);
+  }
+}
+
+TEST_F(LedgerTest, AConfiguredReservationChangesUnderItsRun) {
+  start(open(spec("hog")), 4 * kFrames);
+  run_for(1s);
+  cache_->set_standing("service", 2000 * kPageBytes);
+  const Reader& service = start(open(spec("service")), kFrames);
+  for (const uint64_t frames : {2000, 12000, 1000}) {
+    cache_->set_standing("service", frames * kPageBytes);
+    run_for(1s);
+    EXPECT_EQ(service.process.account().reserved(), frames);
+    EXPECT_TRUE(cache_->shortfalls().empty());
+  }
 }
 
 TEST_F(LedgerTest, WithoutTheFenceTheFasterMisserTakesAReservedServicesFrames) {

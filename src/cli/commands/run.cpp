@@ -39,6 +39,7 @@ channel::RunSpec spec_from(const Invocation& call) {
       .divide_reservation = static_cast<uint8_t>(settings.flag("divide-reservation")),
       .outlasts_exec = 1,
       .paging_bits_per_second = settings.get_or<uint64_t>("paging-rate", 0),
+      .headroom_bytes = settings.get_or<uint64_t>("headroom", 0),
       .owner = Name::from(settings.get_or<std::string>("owner", "")),
       .compress = settings.flag("compress") ? 1U : 0U,
   };
@@ -83,6 +84,7 @@ Options share_options() {
   return {
       {"reserve", Type::size, "Cache that no neighbour can take; 0 for none"},
       {"limit", Type::size, "The most cache to use; 0 for no limit"},
+      {"headroom", Type::size, "Further cache for snapshots, pins and locks, which others use until then"},
       {"paging-rate", Type::rate, "The most to fetch, and the most to write back; 0 for no cap"},
       choice_of("class", "latency|batch", "Unless stated: latency with a reservation, and batch without"),
   };

@@ -12,9 +12,6 @@ constexpr PageRange kWholeArena{0, kArenaPages};
 // in the page tables, which raise SIGSEGV too but add no mapping.
 constexpr size_t kMostRegionsAsMappings = 8192;
 
-// Half of the least overdraft that the daemon gives a run. It kills a process whose pages cannot leave.
-constexpr uint64_t kAlwaysLockablePages = 1024;
-
 // Whether the daemon may fill such pages as writable ones.
 bool is_writable(Usage usage) { return (usage.protection & PROT_WRITE) != 0 || usage.unreachable_zeros; }
 
@@ -283,10 +280,15 @@ void Arena::fill(PageRange pages, uintptr_t local_contents) {
 }
 
 bool Arena::may_lock(uint32_t count) const {
-  uint64_t locked = count;
+  uint32_t locked = count;
   regions_.for_each(kWholeArena,
                     [&](const Region& region) { locked += region.usage.locked ? region.pages.count : 0; });
-  return locked <= std::max(kAlwaysLockablePages, host_.evictor.channel().statistics.quota_pages / 2);
+  channel::Channel& channel = host_.evictor.channel();
+  const uint32_t granted = channel.locked_pages.exchange(locked);
+  if (locked <= granted || (host_.call(channel::Call::lock) == FARFENCE_OK && channel.mailbox.value != 0))
+    return true;
+  channel.locked_pages = granted;
+  return false;
 }
 
 bool Arena::kernel_would_lock(uint32_t count) const {
@@ -306,6 +308,11 @@ void Arena::set_locked(PageRange pages, bool locked) {
     if (!locked && (region.usage.protection & PROT_READ) == 0) write_back_as_read_only(region);
     mark_protection(region.pages);
   });
+  recount_locks();
+}
+
+void Arena::recount_locks() const {
+  if (has_locked_) std::ignore = may_lock(0);
 }
 
 void Arena::set_flag(PageRange pages, bool Usage::* flag, bool value) {
@@ -348,6 +355,7 @@ void Arena::drop_inherited_poison(const Region& region) const {
 void Arena::replace(PageRange pages, Usage usage) {
   bool held_anything = false;
   bool was_foreign = false;
+  bool was_locked = false;
   regions_.for_each(pages, [&](const Region& old) {
     held_anything |= old.usage.backed || old.usage.is_foreign();
     if (is_writable(old.usage)) mark_writable(old.pages, false);
@@ -361,9 +369,11 @@ void Arena::replace(PageRange pages, Usage usage) {
     }
     if (old.usage.is_foreign())
       userfaults().for_each_band(old.pages, [&](PageRange band) { take_back(band, usage.protection); });
+    was_locked |= old.usage.locked;
     was_foreign |= old.usage.is_foreign();
   });
   regions_.assign(pages, usage);
+  if (was_locked) recount_locks();
   brief_protections_.on_emptying(pages);
   if (was_foreign) commitment_.clear(pages);  // A daemon that is taking over may have seen them mapped.
   if (held_anything) commitment_.empty(pages);

@@ -108,7 +108,7 @@ class Arena {
   // Moves as many of the first pages as will go without copying, and returns how many.
   uint32_t move(PageRange from, Page to);
   void fill(PageRange pages, uintptr_t local_contents);
-  // Whether the cache has room for so many beside the pages that are locked already.
+  // Asks the daemon whether the run has room for so many beside the pages that are locked already.
   [[nodiscard]] bool may_lock(uint32_t count) const;
   // The same for RLIMIT_MEMLOCK.
   [[nodiscard]] bool kernel_would_lock(uint32_t count) const;
@@ -121,6 +121,7 @@ class Arena {
   void settle_in_child();
 
  private:
+  void recount_locks() const;
   MaybeFailure take_random_place();
   MaybeFailure take_place_of(Past parents);
   [[nodiscard]] bool kernel_would_open(PageRange pages) const;

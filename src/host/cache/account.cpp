@@ -30,7 +30,30 @@ void Account::give_back(uint64_t frames) {
 
 bool Account::may_fork(uint64_t changes) {
   const std::scoped_lock lock(books_.mutex);
-  return books_.ledger.may_fork(member_, changes);
+  member_.run->changes += minus_or_zero(changes, changes_);
+  changes_ = std::max(changes_, changes);
+  return books_.ledger.may_fork(member_);
+}
+
+bool Account::lock(uint64_t pages) {
+  const std::scoped_lock lock(books_.mutex);
+  return books_.ledger.lock(member_, pages);
+}
+
+bool Account::has_room_to_copy(uint64_t pages) {
+  const std::scoped_lock lock(books_.mutex);
+  return member_.run->cgroups_of(member_).spare() >= pages + loose_copies();
+}
+
+// A child needs a little of that memory to give its pages up, and once it has, it does not count.
+Copying Account::ask_to_copy() {
+  const std::scoped_lock lock(books_.mutex);
+  const auto is_child = [&](const Member& other) {
+    return &other != &member_ && other.is_copy() && other.notice.allowance > 2 * loose_copies();
+  };
+  if (std::ranges::none_of(member_.run->members, is_child)) return Copying::has_no_child;
+  return member_.run->cgroups_of(member_).take_spare(1, loose_copies()) ? Copying::granted
+                                                                        : Copying::must_wait;
 }
 
 void Account::end_grace() {
@@ -40,7 +63,7 @@ void Account::end_grace() {
 
 void Account::take_over() {
   const std::scoped_lock lock(books_.mutex);
-  books_.ledger.take_over(member_);
+  books_.ledger.take_over(member_, recorded_debt_);
 }
 
 void Account::set_pid(int pid) {
@@ -54,8 +77,10 @@ void Account::report(const FrameUsage& usage) {
   member_.notice.stuck.store(usage.stuck, std::memory_order_relaxed);
   member_.notice.in_outbox.store(usage.in_outbox, std::memory_order_relaxed);
   total_admitted_.store(usage.total_admitted, std::memory_order_relaxed);
+  total_written_.store(usage.total_written, std::memory_order_relaxed);
   total_misses_.store(usage.total_misses, std::memory_order_relaxed);
   total_stall_.store(usage.total_stall, std::memory_order_relaxed);
+  if (usage.locked < member_.record->locked) member_.record->locked = usage.locked;
 
   constexpr uint64_t kBatch = 16;
   if (books_.ledger.fenced() || usage.total_admitted - queued_ < kBatch) return;
@@ -84,6 +109,11 @@ void Account::update_member() {
 }
 
 uint64_t Account::pages_in_use() const { return is_serving() ? std::min(member_.valued, member_.earned) : 0; }
+
+uint64_t Account::pages_shared() const {
+  const uint64_t own = minus_or_zero(total_admitted_, inherited_) + total_written_;
+  return member_.is_copy() ? minus_or_zero(std::max(held(), member_.shared()), own) : 0;
+}
 
 Account::Stalls Account::take_stalls() {
   const Stalls before = std::exchange(taken_, {total_misses_, total_stall_});

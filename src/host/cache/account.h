@@ -24,14 +24,15 @@ class Account final : public FrameAccount {
       : books_(books),
         member_(member),
         seed_(seed),
-        inherited_(member.shared),
+        inherited_(member.debt),
+        recorded_debt_(std::min(member.record->inherited_debt.load(), inherited_)),
         gauge_(seed, now),
         on_close_(std::move(on_close)) {}
   ~Account() override;
 
   [[nodiscard]] uint64_t allowance() const override { return member_.notice.allowance; }
   [[nodiscard]] uint64_t backed() const override { return member_.notice.backed; }
-  [[nodiscard]] uint64_t loose_copies() const override { return books_.ledger.loose_copies(); }
+  [[nodiscard]] uint64_t loose_copies() const override { return member_.notice.loose_copies; }
   [[nodiscard]] uint64_t held() const override { return member_.notice.held; }
   [[nodiscard]] uint64_t target() const override { return member_.notice.target; }
   [[nodiscard]] uint64_t reserved() const override { return member_.notice.reserved; }
@@ -40,6 +41,9 @@ class Account final : public FrameAccount {
   bool overdraw(uint64_t frames, Overdraft reach) override;
   void give_back(uint64_t frames) override;
   bool may_fork(uint64_t changes) override;
+  bool lock(uint64_t pages) override;
+  bool has_room_to_copy(uint64_t pages) override;
+  Copying ask_to_copy() override;
   void end_grace() override;
   void take_over() override;
   void set_pid(int pid) override;
@@ -52,6 +56,9 @@ class Account final : public FrameAccount {
 
   // None unless it is a service's, and awake. Needs the ledger's lock.
   [[nodiscard]] uint64_t pages_in_use() const;
+
+  // Its inherited pages, less those that it has replaced or written since. Needs the ledger's lock.
+  [[nodiscard]] uint64_t pages_shared() const;
 
   struct Stalls {
     uint64_t misses = 0;
@@ -71,11 +78,14 @@ class Account final : public FrameAccount {
   Member& member_;
   uint64_t seed_;
   uint64_t inherited_;
+  uint64_t recorded_debt_;  // By an earlier daemon.
+  uint64_t changes_ = 0;    // By the time of its last fork.
   Gauge gauge_;
   std::function<void(Account*)> on_close_;
   const PagePolicy* policy_ = nullptr;
   uint64_t queued_ = 0;  // Admissions that the shared queue knows of.
   std::atomic<uint64_t> total_admitted_;
+  std::atomic<uint64_t> total_written_;
   std::atomic<uint64_t> total_misses_;
   std::atomic<Duration> total_stall_;
   Stalls taken_;

@@ -59,17 +59,22 @@ class OpenRun final : public CacheRun {
   }
 
   [[nodiscard]] Holding holding_of(Part part) const override {
+    const std::scoped_lock steering_lock(parts_.steering_mutex);
     const std::scoped_lock lock(parts_.books.mutex);
     const bool has_reservation = !part || (run_.owner != nullptr && run_.owner->pid == *part);
     Holding holding{.reserved = has_reservation ? with_slack(run_.reservation) : 0,
                     .promised = run_.promised(),
+                    .headroom = run_.stated_headroom,
+                    .limit = run_.stated_limit,
                     .latency = run_.latency(),
                     .standing = run_.standing > 0};
     uint64_t largest = 0;
-    for (const Member& member : run_.members) {
+    for (Account* account : steered_.accounts) {
+      const Member& member = account->member();
       if (part && member.pid != *part) continue;
       ++holding.processes;
-      holding.held += std::max(member.notice.held.load(), member.shared);
+      holding.held += std::max(member.notice.held.load(), member.shared());
+      holding.inherited += account->pages_shared();
       holding.allowance += member.allowance;
       if (!has_reservation) holding.reserved += std::min(with_slack(member.reserved), member.allowance);
       holding.valued += std::min(member.valued, member.earned);
@@ -151,7 +156,27 @@ class HostCache final : public Cache {
   explicit HostCache(const CacheOptions& options) : parts_(options) {}
 
   Result<> add_standing(const StandingReservation& standing) {
-    return parts_.books.ledger.add_standing(standing.name, standing.bytes);
+    Ledger& ledger = parts_.books.ledger;
+    if (std::ranges::count(ledger.runs(), standing.name, &RunEntry::name) > 0)
+      return fail("there are two standing reservations named {}", standing.name);
+    if (ledger.fenced()) FARFENCE_TRY(ledger.check_room({}, frames_in(standing.bytes)));
+    set_standing(standing.name, standing.bytes);
+    return {};
+  }
+
+  void resize(uint64_t bytes) override {
+    const std::scoped_lock lock(parts_.books.mutex);
+    parts_.books.ledger.resize(bytes / kPageBytes);
+  }
+
+  void set_standing(const std::string& name, uint64_t bytes) override {
+    const std::scoped_lock lock(parts_.books.mutex);
+    if (parts_.books.ledger.fenced()) parts_.books.ledger.set_standing(name, frames_in(bytes));
+  }
+
+  uint64_t bytes() override {
+    const std::scoped_lock lock(parts_.books.mutex);
+    return parts_.books.ledger.frames() * kPageBytes;
   }
 
   Result<std::unique_ptr<CacheRun>> open_run(const channel::RunSpec& spec, const Applicant& applicant,
@@ -180,7 +205,7 @@ class HostCache final : public Cache {
     const std::scoped_lock lock(parts_.books.mutex);
     std::vector<Shortfall> found;
     for (const RunEntry& run : parts_.books.ledger.runs()) {
-      if (run.is_too_large_for_cgroups()) {
+      if (run.owners_room().at_most < with_slack(run.granted)) {
         found.push_back(
             {run.name, run.promised() * kPageBytes, without_slack(run.usable_reservation()) * kPageBytes});
       } else if (run.granted < run.owed) {

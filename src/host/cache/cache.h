@@ -13,6 +13,7 @@
 #include "host/cache/frame_account.h"
 #include "host/cache/member_record.h"
 #include "host/cache/page_policy.h"
+#include "host/cache/room.h"
 
 namespace farfence::host {
 
@@ -46,16 +47,6 @@ struct Shortfall {
   uint64_t granted_bytes = 0;
 };
 
-inline constexpr uint64_t kUnlimited = UINT64_MAX / 4;
-
-// What memory cgroups leave to a run or a process, in frames.
-struct Room {
-  uint64_t now = kUnlimited;
-  uint64_t at_most = kUnlimited;  // If it were alone there.
-
-  bool operator==(const Room&) const = default;
-};
-
 struct Membership {
   std::unique_ptr<FrameAccount> frames;
   std::unique_ptr<PagePolicy> policy;  // Destroyed first.
@@ -84,11 +75,14 @@ class CacheRun {
   // Sizes are in frames.
   struct Holding {
     uint64_t held = 0;
+    uint64_t inherited = 0;  // Of those held: about as many as its children still share with a parent.
     uint64_t allowance = 0;
     uint64_t valued = 0;    // The pages that may be used again.
     uint64_t pins = 0;      // Others, which it has lately found unable to leave.
     uint64_t reserved = 0;  // With eviction's slack.
     uint64_t promised = 0;  // Its reservation, with what it has asked for or is owed.
+    uint64_t headroom = 0;  // As stated, like the limit.
+    uint64_t limit = kUnlimited;
     uint64_t processes = 0;
     bool scanning = false;  // Its largest process is.
     bool latency = false;
@@ -133,6 +127,12 @@ class Cache {
   // What does not fit is owed to it, and granted as soon as there is room.
   virtual std::unique_ptr<CacheRun> reopen_run(const channel::RunSpec& spec, const Applicant& applicant,
                                                Instant now) = 0;
+  // The caller has made sure that the reservations fit. Neighbours give up frames as fast as they can.
+  virtual void resize(uint64_t bytes) = 0;
+  // Adds a configured reservation, changes it, or with 0 removes it. A run that has it then keeps it as its
+  // own.
+  virtual void set_standing(const std::string& name, uint64_t bytes) = 0;
+  [[nodiscard]] virtual uint64_t bytes() = 0;
   // Every process has been taken over, so the frames that are free now are nobody's.
   virtual void finish_restoring() = 0;
   [[nodiscard]] virtual std::vector<Shortfall> shortfalls() = 0;

@@ -12,6 +12,8 @@ struct FrameUsage {
   uint64_t mapped = 0;
   uint64_t stuck = 0;           // Mapped, and found unable to leave.
   uint64_t in_outbox = 0;       // Being written back, which takes no help from the process.
+  uint64_t locked = 0;          // By the word of the process, which counts only when it falls.
+  uint64_t total_written = 0;   // First writes to pages that were protected.
   uint64_t total_admitted = 0;  // Pages brought in, for any reason.
   uint64_t total_misses = 0;    // Pages that a thread waited for from a donor.
   Duration total_stall{};       // Summed over those misses.
@@ -22,6 +24,8 @@ enum class Overdraft : uint8_t {
   beyond_cache,
   for_pins  // Beyond the cache too. The stuck pages will not leave, so the run also claims frames for them.
 };
+
+enum class Copying : uint8_t { granted, must_wait, has_no_child };
 
 // One partition's standing with the host's cache. Called under the partition's lock, on the fault path.
 //
@@ -44,21 +48,27 @@ class FrameAccount {
   // This process's part of its run's reservation: all of it, once it is the owner. Eviction never takes the
   // mapped pages below its eviction_floor, and the target leaves eviction_slack above that.
   [[nodiscard]] virtual uint64_t reserved() const = 0;
-  // Some run's reservation is waiting for the frames that others hold beyond their targets.
+  // Some run's reservation or pinned pages are waiting for the frames that others hold beyond their targets.
   [[nodiscard]] virtual bool reservation_waits() const = 0;
 
   // Raises the allowance at once by up to `frames`, as far as the free pool and the policy allow. It may
   // raise the target with it. Cheap when there is nothing to be had.
   virtual void ask(uint64_t frames) = 0;
   // For a fault that nothing else can serve, because the partition's pages cannot leave. Never draws on a
-  // neighbour's reservation. False once this partition's bounded overdraft is spent, or if it must stay
-  // within the cache and too few frames are free.
+  // neighbour's reservation. False once its run's headroom or its cgroup's memory is spent, or if it must
+  // stay within the cache and too few frames are free.
   [[nodiscard]] virtual bool overdraw(uint64_t frames, Overdraft reach) = 0;
   virtual void give_back(uint64_t frames) = 0;
 
-  // False while the run's children hold more pages that nobody shares than its overdraft, and are giving them
+  // False while the run's children hold more pages that nobody shares than its headroom, and are giving them
   // up. `changes` rises at least by one for each page that this process copies or brings in.
   [[nodiscard]] virtual bool may_fork(uint64_t changes) = 0;
+  // Whether it may have so many pages locked in all. If so, it can overdraw for them until it unlocks them.
+  [[nodiscard]] virtual bool lock(uint64_t pages) = 0;
+  // Whether its cgroups could take a copy of so many pages, as a parent's writes after fork may make.
+  [[nodiscard]] virtual bool has_room_to_copy(uint64_t pages) = 0;
+  // For a parent that had none, before each such write.
+  [[nodiscard]] virtual Copying ask_to_copy() = 0;
   // A new child is copying its pages, and so needs frames for them now.
   virtual void end_grace() = 0;
   // The pages that it joined with are its own, from an earlier daemon, and not a parent's.

@@ -9,6 +9,7 @@ namespace farfence::host {
 struct MemberRecord {
   std::atomic<bool> owns_reservation;
   std::atomic<uint64_t> inherited_debt;  // A parent's pages, for which the cache has set no frame aside.
+  std::atomic<uint64_t> locked;          // The pages that it has been allowed to lock.
 };
 
 }  // namespace farfence::host

@@ -268,6 +268,7 @@ Json Commands::status() const {
 
 Json Commands::explain(const Run& run) const {
   Json answer = run.cache->explain();
+  answer["headroom_bytes"] = runs_.spec_of(run).headroom_bytes;
   answer["paging_bits_per_second"] = runs_.spec_of(run).paging_bits_per_second;
   answer["compress"] = run.terms.compress.load();
   return answer;
@@ -302,6 +303,7 @@ Json Commands::set(Run& run, const Json& request) const {
   Admission::Change change;
   if (request.contains("reserve_bytes")) change.reserve_bytes = request["reserve_bytes"].get<uint64_t>();
   if (request.contains("limit_bytes")) change.limit_bytes = request["limit_bytes"].get<uint64_t>();
+  if (request.contains("headroom_bytes")) change.headroom_bytes = request["headroom_bytes"].get<uint64_t>();
   if (request.contains("paging_bits_per_second"))
     change.paging_bits_per_second = request["paging_bits_per_second"].get<uint64_t>();
   if (request.contains("class")) {

@@ -156,6 +156,7 @@ struct Context : PartitionParts {
   bool answer_to_announce = false;
 
   ForkStage fork = ForkStage::none;
+  Instant copy_waits_since = kNever;
   bool poisoned = false;  // Some absent page may bear a poison mark.
 
   // Every worker reads the rest, so it lies apart from what changes often.
@@ -166,6 +167,7 @@ struct Context : PartitionParts {
   SharedFlag scanning;             // It is of the batch class, and reads ahead.
   SharedFlag short_of_replicas;
   SharedFlag call_in_progress;
+  SharedFlag rations_copies;  // See parents_copies.h.
 };
 
 }  // namespace farfence::host

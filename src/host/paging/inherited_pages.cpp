@@ -50,6 +50,16 @@ void InheritedPages::guard(std::span<const ResidentRun> resident, AddressSpace& 
   if (inherited > frames.loose_copies()) protect(dirty, space);
 }
 
+void InheritedPages::guard_parent(channel::Channel& channel, std::span<const ResidentRun> dirty,
+                                  AddressSpace& space) {
+  channel.guarded_as_parent = true;
+  guarded_ = &channel.guarded;
+  mark_guarded(*guarded_, dirty);
+  std::vector<PageRange> runs;
+  for (const ResidentRun& run : dirty) runs.push_back(run.pages);
+  protect(runs, space);
+}
+
 void InheritedPages::release(PageRange pages, AddressSpace& space) const {
   if (guarded_ != nullptr && !guarded_->all(false, pages)) std::ignore = space.unprotect(pages);
 }

@@ -19,12 +19,14 @@ class PageTable;
 class InheritedPages {
  public:
   InheritedPages(channel::Channel& channel, bool is_child)
-      : guarded_(is_child ? &channel.guarded : nullptr) {}
+      : guarded_(is_child || channel.guarded_as_parent ? &channel.guarded : nullptr) {}
 
   // The parent may have passed on protection of its own, so this comes before any daemon could take over.
   static void mark_guarded(channel::PageBits& guarded, std::span<const ResidentRun> resident);
   // For a new child, once its pages have been entered, and before it runs any of the program's code.
   void guard(std::span<const ResidentRun> resident, AddressSpace& space, const FrameAccount& frames);
+  // For a parent whose copies are rationed, while the gate is closed.
+  void guard_parent(channel::Channel& channel, std::span<const ResidentRun> dirty, AddressSpace& space);
   // Whether the page is dirty, whatever its protection says.
   [[nodiscard]] bool is_guarded(Page page) const { return guarded_ != nullptr && guarded_->test(page); }
   // Spares the evictor a fault for each of the pages that it is about to move.
@@ -54,7 +56,7 @@ class InheritedPages {
  private:
   void follow(Page page, PageState before, PageState state);
 
-  channel::PageBits* guarded_;  // Null unless it is a child.
+  channel::PageBits* guarded_;  // Null unless it is a child, or such a parent.
   bool counting_ = false;
   absl::btree_set<Page> own_;  // Mapped, and loaded or written since the count began.
   uint64_t first_outbox_ = 0;  // Pages in the outbox when the count began.

@@ -76,6 +76,7 @@ void Partition::adopt(Page page, bool dirty) {
 // docs/architecture.md, "Restart".
 void Partition::take_over() {
   calls_.accept();
+  context_.rations_copies.set(context_.channel.guarded_as_parent);
   // A report that the last daemon read and did not answer is not sent again. Nor is a bell rung again.
   context_.space.wake({0, kArenaPages});
   context_.surroundings.ring_evictor();
@@ -395,6 +396,8 @@ void Partition::publish(Instant now) {
   context_.usage.mapped = context_.table.mapped();
   context_.usage.stuck = context_.table.stuck();
   context_.usage.in_outbox = context_.table.count(PageState::outbox);
+  context_.usage.locked = context_.channel.locked_pages;
+  context_.usage.total_written = context_.write_protect_faults;
   context_.frames.report(context_.usage);
   context_.review_scanning();
   scans_beside_a_service_.set(context_.scanning && context_.link.urgent_reads_about(now));

@@ -148,7 +148,6 @@ def test_so_does_a_parent_that_rewrites_its_heap(make_cgroup, make_rig):
     assert (held := anonymous_mib(cgroup)) <= 48 + 8 + 4, f"the run held {held:.0f} MiB"
 
 
-@pytest.mark.known_bug("snapshot-in-a-cgroup-is-killed", shows="was killed", depends_on_timing=True)
 def test_nor_does_such_a_parent_overfill_its_cgroup(make_cgroup, make_rig):
     cgroup, rig = make_cgroup(80), make_rig(cache="256M", link="200Mbit")
     graph = Tenant(rig, "service", "fill 48", cgroup=cgroup, reserve="48M")

@@ -129,7 +129,6 @@ def test_a_helper_in_the_background_does_not_get_it_when_the_service_waits_for_a
     assert_keeps(lambda: reserved_mib(rig, graph.process), 40, seconds=1.5)
 
 
-@pytest.mark.known_bug("snapshot-child-has-only-a-window", shows="the child has only")
 def test_a_snapshots_child_has_room_to_work_when_the_limit_is_the_reservation(rig):
     """It reads its heap at random, on a host with twice that much cache to spare."""
     graph = Tenant(rig, "service", "fill 16", reserve="16M", limit="16M")

@@ -4,8 +4,6 @@ import os
 import signal
 import time
 
-import pytest
-
 from local_cluster import wait_until
 from runs import ask, tell
 from tenants import Tenant, make_cgroup
@@ -22,7 +20,6 @@ def test_it_does_not_wait_for_a_stopped_neighbour(rig):
     assert pinner.wait(30) == -signal.SIGKILL and "pinned" in rig.logs()["host0"]
 
 
-@pytest.mark.known_bug("pinner-starves-beside-a-writer", shows="its pins", depends_on_timing=True)
 def test_it_gets_its_share_from_a_job_that_keeps_writing_on_a_slow_link(make_rig):
     rig = make_rig(link="100Mbit")
     Tenant(rig, "job", "fill 56", "rewrite")
@@ -43,7 +40,6 @@ def test_a_neighbour_in_its_cgroup_makes_room_for_its_pins(make_cgroup, make_rig
     neighbour.do("check")
 
 
-@pytest.mark.known_bug("pinner-gets-a-reserved-neighbour-killed", shows="the kernel killed", depends_on_timing=True)
 def test_pins_beyond_its_cgroups_room_cost_a_reserved_neighbour_nothing(make_cgroup, make_rig):
     cgroup, rig = make_cgroup(192), make_rig(cache="1G")
     service = Tenant(rig, "service", "fill 120", cgroup=cgroup, reserve="120M")

@@ -44,6 +44,7 @@ class Heap {
     touch(random() % (mib * kPagesPerMiB), /*writing=*/true);
   }
   int protect(int protection) { return mprotect(base_, bytes(), protection); }
+  int set_locked(bool locked) { return locked ? mlock(base_, bytes()) : munlock(base_, bytes()); }
   void move() {
     void* const place = checked(mmap(nullptr, bytes(), PROT_NONE, kAnonymous, -1, 0));
     base_ = checked(mremap(base_, bytes(), bytes(), MREMAP_MAYMOVE | MREMAP_FIXED, place));
@@ -217,6 +218,8 @@ long obey(Heap& heap, const std::string& line) {
     return static_cast<long>(heap.read_absent_page());
   } else if (order == "protect") {
     return heap.protect(static_cast<int>(number));
+  } else if (order == "lock" || order == "unlock") {
+    return heap.set_locked(order == "lock");
   } else if (order == "start-sealing") {
     heap.start_sealing();
   } else if (order == "stop-sealing") {

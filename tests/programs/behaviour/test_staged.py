@@ -102,7 +102,6 @@ def test_a_robust_mutex_under_a_limit_on_data(cluster, tmp_path):
     assert_passes(start(cluster, "DataLimit.*", tmp_path))
 
 
-@pytest.mark.known_bug("granted-mlocks-kill-workers", shows="wait status 9", depends_on_timing=True)
 def test_workers_that_each_lock_a_little_are_refused_or_live(make_cluster, tmp_path):
     assert_passes(start(make_cluster(cache="64M", donor_size="1G"), "Workers.*", tmp_path))
 

@@ -6,6 +6,7 @@
 #include <functional>
 #include <list>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "base/geometry.h"
@@ -41,19 +42,30 @@ constexpr uint64_t enough_to_own(uint64_t reservation) {
   return std::min(reservation / 2, std::clamp<uint64_t>(reservation / 4, 4096, 16384));
 }
 
+// Every run's pins, locks and children may take this much beyond its quota, and any that it states on top.
+inline constexpr uint64_t kLeastHeadroom = 2048;
+constexpr uint64_t common_headroom(uint64_t unreserved) { return std::max(kLeastHeadroom, unreserved / 8); }
+
+constexpr uint64_t sum_of(auto&& items, auto count_of) {
+  uint64_t sum = 0;
+  for (const auto& item : items) sum += std::invoke(count_of, item);
+  return sum;
+}
+
 // What a partition and the ledger tell each other without the lock.
 struct Notice {
   std::atomic<uint64_t> allowance;
   std::atomic<uint64_t> backed;
   std::atomic<uint64_t> target;
   std::atomic<uint64_t> reserved;
+  std::atomic<uint64_t> loose_copies;
   std::atomic<uint64_t> held;       // As it last reported.
   std::atomic<uint64_t> mapped;     // Likewise.
   std::atomic<uint64_t> stuck;      // Likewise.
   std::atomic<uint64_t> in_outbox;  // Likewise.
   std::atomic<bool> refused;        // It asked beyond its target since the last tick.
   std::atomic<bool> waiting;        // It asked within its target, and the pool was empty.
-  std::atomic<bool> gathering;      // Some reservation waits for frames.
+  std::atomic<bool> gathering;      // Some reservation, or pinned pages, wait for frames.
 };
 
 struct RunEntry;
@@ -73,18 +85,13 @@ struct Member {
   uint64_t reserved = 0;
   uint64_t overdraft = 0;
   Instant last_overdrawn;  // Or tried to.
-  Instant pins_until;      // It has lately been short of frames for pages that cannot leave.
-  uint64_t pins = 0;       // The most of those that it then had.
+  uint64_t pins = 0;       // The most pages that could not leave when it lately did.
 
-  // Frames that a new child still shares with its parent. They come on top of the allowance and the target.
-  uint64_t shared = 0;
-  Instant shared_until;
-  // Pages for which the cache has set no frame aside: inherited ones, once their grace is over, an
-  // overdraft of a full cache, and those whose frames a new reservation has taken. They count against its own
-  // target, and against no neighbour's.
+  // Pages for which the cache has set no frame aside: inherited ones, an overdraft of a full cache, and those
+  // whose frames a new reservation has taken. They count against its own target, and against no neighbour's.
   uint64_t debt = 0;
-  uint64_t changes = 0;           // Its own part of its run's.
-  uint64_t changes_at_birth = 0;  // Its run's.
+  std::optional<Instant> grace_ends;  // Until then a new child's debt comes on top of its target.
+  uint64_t changes_at_birth = 0;      // Its run's.
 
   bool scanning = false;
   uint64_t valued = 0;  // Resident pages that may be used again, as opposed to a scan's leavings.
@@ -99,7 +106,8 @@ struct Member {
   bool gave_back = false;
   Instant last_complied;
 
-  [[nodiscard]] uint64_t used() const { return allowance + debt; }
+  [[nodiscard]] uint64_t shared() const { return grace_ends ? debt : 0; }
+  [[nodiscard]] uint64_t used() const { return allowance + debt - shared(); }
   [[nodiscard]] uint64_t excess() const { return minus_or_zero(used(), target); }
   [[nodiscard]] bool is_copy() const { return earned != kUnlimited; }
 };
@@ -114,6 +122,7 @@ struct RunEntry {
   bool owner_is_named = false;
   channel::Class stated_class = channel::Class::unstated;
   uint64_t stated_limit = kUnlimited;
+  uint64_t stated_headroom = 0;
   Room room;                  // What its memory cgroups leave it.
   std::map<int, Room> rooms;  // By pid: what is left by cgroups that hold only a part of the run.
   uint64_t standing = 0;      // From the host's configuration. Such a record outlives its run.
@@ -140,14 +149,11 @@ struct RunEntry {
     const auto own = rooms.find(member.pid);
     return own == rooms.end() ? Room() : own->second;
   }
+  [[nodiscard]] Room cgroups_of(const Member& member) const { return room.within(room_of(member)); }
+  [[nodiscard]] Room owners_room() const { return owner != nullptr ? cgroups_of(*owner) : room; }
   // What the reservation comes to, with its slack, in the cgroups that are charged for it.
-  [[nodiscard]] uint64_t usable_reservation() const {
-    return std::min({with_slack(reservation), room.now, owner != nullptr ? room_of(*owner).now : kUnlimited});
-  }
-  [[nodiscard]] bool is_too_large_for_cgroups() const {
-    return std::min(room.at_most, owner != nullptr ? room_of(*owner).at_most : kUnlimited) <
-           with_slack(granted);
-  }
+  [[nodiscard]] uint64_t usable_reservation() const { return std::min(cost(), owners_room().now); }
+  [[nodiscard]] uint64_t cost() const { return with_slack(reservation); }
   [[nodiscard]] uint64_t promised() const { return std::max(reservation, owed); }
   [[nodiscard]] bool latency() const {
     return stated_class == channel::Class::unstated ? promised() > 0
@@ -164,7 +170,7 @@ struct RunEntry {
   [[nodiscard]] uint64_t unused_escrow() const { return minus_or_zero(escrow, covered()); }
   [[nodiscard]] uint64_t charge() const { return allowance + unused_escrow(); }
   [[nodiscard]] bool could_own(const Member& member) const {
-    return member.may_own && room_of(member).at_most >= with_slack(reservation);
+    return member.may_own && room_of(member).at_most >= cost();
   }
 };
 

@@ -19,20 +19,19 @@ constexpr Duration kJobsYieldAfter = 1s;      // In which a job has given up non
 constexpr Duration kGatheringTimeout = 2s;    // Without a single frame given up.
 constexpr Duration kHoldsYieldAfter = 250ms;  // In which no neighbour has given a new reservation a frame.
 constexpr Duration kLongestTick = 250ms;
-constexpr uint64_t kLeastOverdraft = 2048;
 
-uint64_t overdraft_of(const RunEntry& run) {
-  uint64_t drawn = 0;
-  for (const Member& member : run.members) drawn += member.overdraft;
-  return drawn;
+uint64_t overdraft_of(const RunEntry& run) { return sum_of(run.members, &Member::overdraft); }
+
+uint64_t locked_by(const RunEntry& run) {
+  return sum_of(run.members, [](const Member& member) { return member.record->locked.load(); });
 }
 
-// In a cgroup, a reservation changes hands only as fast as the launcher's pages leave.
-uint64_t kept_by_launchers(const RunEntry& run) {
-  if (run.room == Room() && run.rooms.empty()) return 0;
-  uint64_t kept = 0;
-  for (const Member& member : run.members) kept += member.may_own || member.is_copy() ? 0 : member.excess();
-  return kept;
+// In a full cgroup, a reservation changes hands only as fast as the launcher's pages leave.
+uint64_t kept_by_launchers(const Member& asker) {
+  const uint64_t kept = sum_of(asker.run->members, [](const Member& member) {
+    return member.may_own ? 0 : minus_or_zero(member.allowance, member.target);
+  });
+  return minus_or_zero(kept, asker.run->cgroups_of(asker).spare());
 }
 
 uint64_t left_in_cgroups(const Member& member) {
@@ -63,10 +62,12 @@ void raise_demand(Member& member, Instant now) {
   member.last_grew = now;
 }
 
-void publish(Member& member, bool gathering) {
+void publish(Member& member, bool gathering, uint64_t frames) {
+  member.notice.loose_copies = std::clamp(std::min(frames / 16, member.run->cgroups_of(member).loose),
+                                          kWorkingMinimum, kLeastHeadroom / 2);
   member.notice.gathering = gathering;
   member.notice.reserved = member.reserved;
-  const uint64_t target = member.target + member.shared;
+  const uint64_t target = member.target + member.shared();
   const uint64_t before = member.notice.target.exchange(target);
   if (before == target) return;
   if (target > before) member.notice.refused = false;
@@ -86,44 +87,48 @@ void Ledger::ask(Member& member, uint64_t frames) {
     choose_owner(*member.run);
     replan();
   }
-  cover_debt(member, member.target);
+  cover_debt(member);
   const uint64_t due = std::min(frames, minus_or_zero(member.target, member.used()));
-  const uint64_t given =
-      std::min({due, within_reach(member),
-                minus_or_zero(member.target, member.used() + kept_by_launchers(*member.run))});
+  const uint64_t given = std::min(
+      {due, within_reach(member), minus_or_zero(member.target, member.used() + kept_by_launchers(member))});
   set_allowance(member, member.allowance + given);
   if (given > 0) member.last_grew = now_;
   member.notice.waiting = given < due;
   if (due < frames && member.demand > member.target) member.notice.refused = true;
 }
 
-// The cache is overfilled by one run's bound at most. Neighbours make up for what many runs draw beyond that.
+// The cache is overfilled by one run's headroom at most. Neighbours make up for what is drawn beyond that.
 bool Ledger::overdraw(Member& member, uint64_t frames, Overdraft reach) {
+  const RunEntry& run = *member.run;
   member.last_overdrawn = now_;
-  if (reach == Overdraft::for_pins) {
-    member.pins_until = now_ + kPinMemory;
-    member.pins = std::max<uint64_t>(member.pins, member.notice.stuck);
-  }
-  if (overdraft_of(*member.run) + frames > overdraft_bound()) return false;
-  if (reach == Overdraft::within_cache && frames > std::min(available(), left_in_cgroups(member)))
+  if (reach == Overdraft::for_pins) member.pins = std::max<uint64_t>(member.pins, member.notice.stuck);
+  if (overdraft_of(run) + frames > std::max(headroom(run), locked_by(run) + kLeastHeadroom / 2) ||
+      (reach == Overdraft::within_cache && frames > std::min(available(), left_in_cgroups(member))) ||
+      !run.cgroups_of(member).take_spare(frames))
     return false;
   member.overdraft += frames;
-  uint64_t drawn = 0;
-  for (const RunEntry& run : runs_) drawn += overdraft_of(run);
-  const uint64_t charged = drawn > overdraft_bound() ? frames : std::min(frames, within_reach(member));
+  const bool too_much = sum_of(runs_, overdraft_of) > common_headroom(unreserved());
+  const uint64_t charged = too_much ? frames : std::min(frames, within_reach(member));
   member.debt += frames - charged;
   set_allowance(member, member.allowance + charged);
   return true;
 }
 
+bool Ledger::lock(Member& member, uint64_t pages) const {
+  const RunEntry& run = *member.run;
+  const uint64_t common = std::min(common_headroom(unreserved()), run.cgroups_of(member).now);
+  const uint64_t most = run.stated_headroom + std::max(sum_of(run.members, &Member::target), common) / 2;
+  if (locked_by(run) + pages > most + member.record->locked) return false;
+  member.record->locked = pages;
+  return true;
+}
+
 // Frames beyond the target go first, since neighbours wait for those. Then go the pages that have no frame.
 void Ledger::give_back(Member& member, uint64_t frames) {
-  FARFENCE_CHECK(frames <= member.used() + member.shared);
+  FARFENCE_CHECK(frames <= member.allowance + member.debt);
   const uint64_t wanted = std::min(frames, minus_or_zero(member.allowance, member.target));
-  const uint64_t unshared = std::min(frames - wanted, member.shared);
-  const uint64_t repaid = std::min(frames - wanted - unshared, member.debt);
-  const uint64_t freed = frames - unshared - repaid;
-  member.shared -= unshared;
+  const uint64_t repaid = std::min(frames - wanted, member.debt);
+  const uint64_t freed = frames - repaid;
   member.debt -= repaid;
   // These may go to an earlier reservation, or to make good an overdraft, but they show that frames can
   // leave.
@@ -203,14 +208,14 @@ bool Ledger::tick(Instant now) {
     choose_owner(run);
     for (Member& member : run.members) {
       watch(member, patience, now_);
-      moving |= member.shared > 0 || (member.excess() > 0 && !member.stalled) ||
+      moving |= member.shared() > 0 || (member.excess() > 0 && !member.stalled) ||
                 (run.divided && member.notice.waiting);
     }
   }
   replan();
   hand_out_free_frames();
   for (RunEntry& run : runs_) {
-    for (Member& member : run.members) cover_debt(member, member.target);
+    for (Member& member : run.members) cover_debt(member);
   }
   return moving;
 }
@@ -228,7 +233,9 @@ uint64_t Ledger::unfilled() const {
   return frames;
 }
 
-uint64_t Ledger::overdraft_bound() const { return std::max(kLeastOverdraft, unreserved() / 8); }
+uint64_t Ledger::headroom(const RunEntry& run) const {
+  return run.stated_headroom + common_headroom(unreserved());
+}
 
 void Ledger::set_escrow(RunEntry& run, uint64_t escrow) {
   free_ += static_cast<int64_t>(run.charge());
@@ -243,21 +250,26 @@ void Ledger::set_allowance(Member& member, uint64_t allowance) {
   member.allowance = allowance;
   free_ -= static_cast<int64_t>(run.charge());
   member.notice.backed = allowance;
-  member.notice.allowance = member.used() + member.shared;
+  member.notice.allowance = allowance + member.debt;
 }
 
 void Ledger::cover_debt(Member& member, uint64_t most) {
   const uint64_t covered =
       std::min({member.debt, minus_or_zero(most, member.allowance), within_reach(member)});
-  if (covered == 0) return;
+  if (covered == 0 || member.grace_ends) return;
   member.debt -= covered;
   set_allowance(member, member.allowance + covered);
 }
 
+void Ledger::cover_debt(Member& member) {
+  cover_debt(member, std::min(member.target,
+                              member.allowance + minus_or_zero(member.run->room.now, member.run->allowance)));
+}
+
 void Ledger::watch(Member& member, Duration patience, Instant now) {
-  if (now >= member.shared_until) end_grace(member);
-  member.record->inherited_debt = member.is_copy() ? member.shared + member.debt : 0;
-  if (now >= member.pins_until) member.pins = 0;
+  if (now >= member.grace_ends) end_grace(member);
+  member.record->inherited_debt = member.is_copy() ? member.debt : 0;
+  if (now - member.last_overdrawn >= kPinMemory) member.pins = 0;
 
   if (member.notice.refused.exchange(false)) raise_demand(member, now);
   if (member.notice.waiting) member.last_grew = now;
@@ -280,11 +292,10 @@ void Ledger::hand_out_free_frames() {
   bool granted = false;
   for (RunEntry& run : runs_) {
     if (!run.gathering()) continue;
-    const uint64_t escrow =
-        std::min(with_slack(run.reservation), std::max(run.covered(), run.escrow) + available());
+    const uint64_t escrow = std::min(run.cost(), std::max(run.covered(), run.escrow) + available());
     if (escrow > run.escrow) run.last_gathered = now_;
     set_escrow(run, escrow);
-    if (escrow < with_slack(run.reservation)) continue;
+    if (escrow < run.cost()) continue;
     run.granted = run.reservation;
     granted = true;
   }
@@ -304,9 +315,14 @@ void Ledger::replan() {
   } else {
     plan_targets(frames_, runs_);
   }
-  const bool gathering = std::ranges::any_of(runs_, &RunEntry::gathering);
+  const bool gathering = std::ranges::any_of(runs_, [&](const RunEntry& run) {
+    return run.gathering() || std::ranges::any_of(run.members, [&](const Member& member) {
+             return member.pins != 0 && member.allowance < member.target &&
+                    now_ - member.last_overdrawn < kOverdraftMemory;
+           });
+  });
   for (RunEntry& run : runs_) {
-    for (Member& member : run.members) publish(member, gathering);
+    for (Member& member : run.members) publish(member, gathering, frames_);
   }
 }
 

@@ -16,13 +16,16 @@ namespace farfence::host {
 //   free + sum over runs of (allowance + unused escrow) == frames
 //
 // `free` falls below zero only by working minimums, many runs' overdrafts and what a new owner's relatives
-// hold, and the targets then win those back. Frames in escrow are never lent, so a granted reservation
-// depends on no neighbour, and its owner on no relative. A member's debt is no part of the sum.
+// hold, or when the cache shrinks, and the targets then win those back. Frames in escrow are never lent, so a
+// granted reservation depends on no neighbour, and its owner on no relative. A member's debt is no part of
+// the sum.
 class Ledger {
  public:
   Ledger(uint64_t frames, bool fence);
 
-  Result<> add_standing(const std::string& name, uint64_t bytes);
+  void resize(uint64_t frames);
+  void set_standing(const std::string& name, uint64_t frames);
+  [[nodiscard]] Result<> check_room(const RunEntry& run, uint64_t frames) const;
   Result<RunEntry*> open(const channel::RunSpec& spec, const Applicant& applicant, Instant now);
   RunEntry& reopen(const channel::RunSpec& spec, const Applicant& applicant, Instant now);
   Result<> change(RunEntry& run, const channel::RunSpec& spec, Instant now);
@@ -35,15 +38,16 @@ class Ledger {
 
   Member& join(RunEntry& run, int pid, uint64_t inherited, MemberRecord& record, std::function<void()> wake,
                Instant now);
-  void take_over(Member& member);
+  void take_over(Member& member, uint64_t recorded_debt);
   void finish_restoring();
   void leave(Member& member);
   void choose_owner(RunEntry& run);
-  [[nodiscard]] bool may_fork(Member& parent, uint64_t changes);
+  [[nodiscard]] bool may_fork(const Member& parent);
   void back_inheritance(Member& child);
 
   void ask(Member& member, uint64_t frames);
   [[nodiscard]] bool overdraw(Member& member, uint64_t frames, Overdraft reach);
+  [[nodiscard]] bool lock(Member& member, uint64_t pages) const;
   void give_back(Member& member, uint64_t frames);
   // Only with the fence off.
   void queue_admissions(Member& member, uint64_t pages, uint64_t held, uint64_t spare);
@@ -52,9 +56,6 @@ class Ledger {
   bool tick(Instant now);
 
   [[nodiscard]] uint64_t frames() const { return frames_; }
-  [[nodiscard]] uint64_t loose_copies() const {
-    return std::clamp<uint64_t>(frames_ / 16, kWorkingMinimum, 1024);
-  }
   [[nodiscard]] bool fenced() const { return !shared_queue_; }
   [[nodiscard]] bool is_full() const { return available() < frames_ / 16; }
   [[nodiscard]] std::list<RunEntry>& runs() { return runs_; }
@@ -66,8 +67,7 @@ class Ledger {
   [[nodiscard]] uint64_t within_reach(const Member& member) const;
   // The frames that hold no page yet.
   [[nodiscard]] uint64_t unfilled() const;
-  [[nodiscard]] uint64_t overdraft_bound() const;
-  [[nodiscard]] Result<> check_room(const RunEntry& run, uint64_t reservation) const;
+  [[nodiscard]] uint64_t headroom(const RunEntry& run) const;
   // The largest reservation that fits beside so much of each of the others'.
   [[nodiscard]] uint64_t room_for(const RunEntry& run,
                                   const std::function<uint64_t(const RunEntry&)>& claim_of) const;
@@ -85,6 +85,7 @@ class Ledger {
   void end_grace(Member& member);
   // Sets frames aside for its debt, until its allowance is `most`.
   void cover_debt(Member& member, uint64_t most);
+  void cover_debt(Member& member);  // As far as its target and its cgroup go.
   void displace(uint64_t spare, const std::function<bool(const Member&)>& is_chosen);
   void choose_heir(const Member& leaver);
   void watch(Member& member, Duration patience, Instant now);

@@ -29,12 +29,11 @@ Member& Ledger::join(RunEntry& run, int pid, uint64_t inherited, MemberRecord& r
   member.pid = pid;
   member.record = &record;
   member.may_own = !run.owner_is_named || record.owns_reservation;
-  member.recorded_debt = std::min(record.inherited_debt.load(), inherited);
   member.wake = [] {};  // Its partition does not have the account yet.
-  member.shared = inherited;
+  member.debt = inherited;
   member.changes_at_birth = run.changes;
   if (inherited > 0 && run.members.size() > 1) member.earned = kWorkingMinimum;
-  member.shared_until = now_ + kForkGrace;
+  if (inherited > 0) member.grace_ends = now_ + kForkGrace;
   member.demand = kWorkingMinimum;
   member.last_complied = now_;
   set_allowance(member, kWorkingMinimum);
@@ -47,21 +46,19 @@ Member& Ledger::join(RunEntry& run, int pid, uint64_t inherited, MemberRecord& r
 
 // Its pages are there, whatever its target, so those that had frames get them again at once. Its debt gets
 // none before every other process has had its own back.
-void Ledger::take_over(Member& member) {
-  member.earned = member.recorded_debt == 0 ? kUnlimited : kWorkingMinimum;
-  member.valued = member.shared -= member.recorded_debt;
-  end_grace(member);
-  cover_debt(member, kUnlimited);
-  member.shared = member.recorded_debt;
-  member.shared_until = kNever;
+void Ledger::take_over(Member& member, uint64_t recorded_debt) {
+  member.earned = recorded_debt == 0 ? kUnlimited : kWorkingMinimum;
+  member.valued = minus_or_zero(member.debt, recorded_debt);
   member.changes_at_birth = 0;
-  set_allowance(member, member.allowance);
+  end_grace(member);
+  cover_debt(member, member.allowance + member.valued);
+  if (recorded_debt > 0) member.grace_ends = kNever;
   replan();
 }
 
 void Ledger::finish_restoring() {
   for (RunEntry& run : runs_) {
-    for (Member& member : run.members) member.shared_until = std::min(member.shared_until, now_ + kForkGrace);
+    for (Member& member : run.members) member.grace_ends = std::min(member.grace_ends, {now_ + kForkGrace});
   }
 }
 
@@ -80,33 +77,27 @@ void Ledger::leave(Member& member) {
 
 // A child's debt is real memory as far as it has copied those pages, which is bounded, or its parent has
 // replaced them. A child that is stopped may be waiting for its parent.
-bool Ledger::may_fork(Member& parent, uint64_t changes) {
+bool Ledger::may_fork(const Member& parent) {
   RunEntry& run = *parent.run;
-  run.changes += minus_or_zero(changes, parent.changes);
-  parent.changes = std::max(parent.changes, changes);
   auto relatives = run.members | std::views::filter([&](const Member& member) {
                      return &member != &parent && !member.stalled;
                    });
-  const auto is_affordable = [&] {
-    uint64_t owed = 0;
-    for (const Member& member : relatives) {
-      owed += std::min(member.shared + std::min(member.debt, member.excess()),
-                       loose_copies() + run.changes - member.changes_at_birth);
-    }
-    return owed <= overdraft_bound();
+  const auto owed = [&](const Member& member) {
+    return std::min({member.debt, member.shared() + member.excess(),
+                     member.notice.loose_copies + run.changes - member.changes_at_birth});
   };
-  if (is_affordable()) return true;
+  if (sum_of(relatives, owed) <= headroom(run)) return true;
   for (Member& member : relatives) end_grace(member);
   replan();
-  for (Member& member : relatives) cover_debt(member, member.target);
-  return is_affordable();
+  for (Member& member : relatives) cover_debt(member);
+  return sum_of(relatives, owed) <= headroom(run);
 }
 
 void Ledger::back_inheritance(Member& child) {
-  if (child.shared == 0 || child.shared_until == kNever) return;
+  if (child.grace_ends.value_or(kNever) == kNever) return;
   end_grace(child);
   replan();
-  cover_debt(child, child.target);
+  cover_debt(child);
 }
 
 // Not when a member leaves, which all do in turn if the daemon gives up.
@@ -124,9 +115,8 @@ void Ledger::set_owner(RunEntry& run, Member* owner) {
 }
 
 void Ledger::end_grace(Member& member) {
-  if (member.shared == 0) return;
-  member.demand += with_slack(member.shared);
-  member.debt += std::exchange(member.shared, 0);
+  if (!std::exchange(member.grace_ends, std::nullopt)) return;
+  member.demand += with_slack(member.debt);
   member.last_grew = now_;
 }
 

@@ -20,6 +20,7 @@ uint64_t limit_in(const channel::RunSpec& spec) {
 
 void set_terms(RunEntry& run, const channel::RunSpec& spec) {
   run.stated_limit = limit_in(spec);
+  run.stated_headroom = frames_in(spec.headroom_bytes);
   run.divided = spec.divide_reservation != 0;
   run.owner_is_named = !spec.owner.view().empty();
   run.stated_class = spec.run_class;
@@ -29,16 +30,20 @@ bool is_vacant_standing(const RunEntry& run) { return !run.open && run.standing 
 
 }  // namespace
 
-Result<> Ledger::add_standing(const std::string& name, uint64_t bytes) {
-  if (shared_queue_) return {};
-  if (std::ranges::count(runs_, name, &RunEntry::name) > 0) {
-    return fail("there are two standing reservations named {}", name);
-  }
-  RunEntry run{.name = name, .standing = frames_in(bytes), .open = false, .owed = frames_in(bytes)};
-  FARFENCE_TRY(check_room(run, run.standing));
-  RunEntry& added = runs_.emplace_back(std::move(run));
-  set_reservation(added, added.standing);
-  return {};
+void Ledger::resize(uint64_t frames) {
+  release_holds([&](const RunEntry&) { return frames_ - unreserved() + kept_back(frames) > frames; });
+  free_ += static_cast<int64_t>(frames - std::exchange(frames_, frames));
+  hand_out_free_frames();
+  replan();
+}
+
+void Ledger::set_standing(const std::string& name, uint64_t frames) {
+  auto run =
+      std::ranges::find_if(runs_, [&](const RunEntry& any) { return any.standing > 0 && any.name == name; });
+  if (run == runs_.end()) run = runs_.insert(run, RunEntry{.name = name, .open = false});
+  run->owed = run->standing = frames;
+  set_reservation(*run, frames == 0 && run->open ? run->granted : std::min(run->reservation, frames));
+  gather_what_is_owed(*run);
 }
 
 Result<RunEntry*> Ledger::open(const channel::RunSpec& spec, const Applicant& applicant, Instant now) {
@@ -52,8 +57,7 @@ Result<RunEntry*> Ledger::open(const channel::RunSpec& spec, const Applicant& ap
     return other.is_hold() && other.user == applicant.user;
   };
   release_holds([&](const RunEntry& hold) {
-    uint64_t held = 0;
-    for (const RunEntry& other : runs_) held += is_users(other) ? other.reservation : 0;
+    const uint64_t held = sum_of(runs_ | std::views::filter(is_users), &RunEntry::reservation);
     return is_users(hold) && held > frames_in(applicant.may_hold_bytes);
   });
   return &run;
@@ -85,7 +89,8 @@ Result<> Ledger::change(RunEntry& run, const channel::RunSpec& spec, Instant now
                 mebibytes(reservation));
   }
   const bool is_raised = reservation > run.promised();
-  if (is_raised) FARFENCE_TRY(check_room(run, reservation));
+  const uint64_t needed = reservation + frames_in(spec.headroom_bytes);
+  if (needed > run.promised() + run.stated_headroom || is_raised) FARFENCE_TRY(check_room(run, needed));
   set_terms(run, spec);
   run.refusal.clear();
   run.owed = std::min(run.owed, reservation);
@@ -96,6 +101,7 @@ Result<> Ledger::change(RunEntry& run, const channel::RunSpec& spec, Instant now
 void Ledger::close(RunEntry& run) {
   FARFENCE_CHECK(run.members.empty());
   run.open = false;
+  run.stated_headroom = 0;
   if (run.standing > 0) return;
   const bool restarted_already = std::ranges::any_of(runs_, [&](const RunEntry& other) {
     return other.open && other.gathering() && other.name == run.name && other.user == run.user;
@@ -132,11 +138,7 @@ void Ledger::move_standing(RunEntry& from, RunEntry& to) {
   set_reservation(to, reservation);
 }
 
-uint64_t Ledger::unreserved() const {
-  uint64_t reserved = 0;
-  for (const RunEntry& run : runs_) reserved += with_slack(run.reservation);
-  return frames_ - reserved;
-}
+uint64_t Ledger::unreserved() const { return minus_or_zero(frames_, sum_of(runs_, &RunEntry::cost)); }
 
 uint64_t Ledger::room_for(const RunEntry& run,
                           const std::function<uint64_t(const RunEntry&)>& claim_of) const {
@@ -147,11 +149,12 @@ uint64_t Ledger::room_for(const RunEntry& run,
   return without_slack(room);
 }
 
-Result<> Ledger::check_room(const RunEntry& run, uint64_t reservation) const {
-  const uint64_t room = room_for(run, &RunEntry::promised);
-  if (reservation <= room) return {};
+Result<> Ledger::check_room(const RunEntry& run, uint64_t frames) const {
+  const uint64_t room =
+      room_for(run, [](const RunEntry& other) { return other.promised() + other.stated_headroom; });
+  if (frames <= room) return {};
   return fail("cannot reserve {:.1f} MiB: only {:.1f} MiB of the {:.1f} MiB cache is left to reserve",
-              mebibytes(reservation), mebibytes(room), mebibytes(frames_));
+              mebibytes(frames), mebibytes(room), mebibytes(frames_));
 }
 
 // A standing reservation, or else the user's hold of that name, or else a new record.
@@ -171,7 +174,7 @@ RunEntry& Ledger::find_or_add(const channel::RunSpec& spec, const Applicant& app
 
 void Ledger::gather(RunEntry& run, uint64_t reservation) {
   release_holds([&](const RunEntry&) {
-    return with_slack(reservation) + kept_back(frames_) > unreserved() + with_slack(run.reservation);
+    return with_slack(reservation) + kept_back(frames_) > unreserved() + run.cost();
   });
   run.last_gathered = now_;
   set_reservation(run, reservation);
@@ -217,7 +220,7 @@ void Ledger::give_up_gathering(RunEntry& run) {
   run.refusal = fmt::format(
       "cannot reserve {:.1f} MiB: {:.1f} MiB of it is held by processes that are stopped or whose pages "
       "cannot leave{}",
-      mebibytes(run.reservation), mebibytes(with_slack(run.reservation) - run.escrow), holders);
+      mebibytes(run.reservation), mebibytes(run.cost() - run.escrow), holders);
   set_reservation(run, run.granted);
 }
 

@@ -13,10 +13,14 @@ uint64_t owned_by(const Member& member) {
   return member.run->owner == &member ? member.run->usable_reservation() : 0;
 }
 
+bool is_relative(const Member& member) {
+  return member.run->owner != nullptr ? member.run->owner != &member : member.is_copy();
+}
+
 // Pages that cannot leave cause no misses, so the controller sees no use in them.
 uint64_t due_to_pins(const RunEntry& run, uint64_t pins, uint64_t valued, Tier tier, uint64_t window) {
   if (pins == 0 || tier == Tier::window) return 0;
-  return std::min(run.fair_share, with_room_to_grow(pins + valued, window));
+  return std::min(run.fair_share + run.stated_headroom, with_room_to_grow(pins + valued, window));
 }
 
 // Each process that divides a reservation needs slack of its own, and may leave its minimum unused.
@@ -29,12 +33,13 @@ uint64_t cost_of_dividing(const RunEntry& run) {
 class Planner {
  public:
   Planner(uint64_t frames, std::list<RunEntry>& runs, Stalls stalls)
-      : frames_(frames), window_(window_frames(frames, runs.size())), runs_(runs), stalls_(stalls) {}
+      : unreserved_(minus_or_zero(frames, sum_of(runs, &RunEntry::cost))),
+        window_(window_frames(frames, runs.size())),
+        runs_(runs),
+        stalls_(stalls) {}
 
   void assign() const {
-    uint64_t unreserved = frames_;
-    for (const RunEntry& run : runs_) unreserved -= with_slack(run.reservation);
-    const auto parts = split_by_tier(unreserved, runs_, [&](const RunEntry& run, Tier tier) {
+    const auto parts = split_by_tier(unreserved_, runs_, [&](const RunEntry& run, Tier tier) {
       return claim_beyond_reservation(run, tier);
     });
     auto part = parts.begin();
@@ -60,8 +65,9 @@ class Planner {
 
   [[nodiscard]] FrameClaim need_of(const Member& member, Tier tier) const {
     if (is_fixed(member)) return {member.allowance, member.allowance};
-    const uint64_t worth = std::min(worth_in(tier, member.valued, member.scanning, window_),
-                                    tier == Tier::rest ? kUnlimited : member.earned);
+    const uint64_t worth = std::min({worth_in(tier, member.valued, member.scanning, window_),
+                                     tier == Tier::rest ? kUnlimited : member.earned,
+                                     is_relative(member) ? kUnlimited : member.run->stated_limit});
     const uint64_t pinned = due_to_pins(*member.run, member.pins, member.valued, tier, window_);
     return {least_for(member),
             std::min({member.demand, std::max(worth, pinned), member.run->room_of(member).now})};
@@ -69,36 +75,33 @@ class Planner {
 
   [[nodiscard]] FrameClaim claim_beyond_reservation(const RunEntry& run, Tier tier) const {
     FrameClaim sum;
-    uint64_t pins = 0;
     for (const Member& member : run.members) {
       const FrameClaim claim = claim_of(member, tier);
       sum.floor += claim.floor;
       sum.ceiling += claim.ceiling;
-      pins += member.pins;
     }
     // Forking must not multiply the window.
     uint64_t valued = 0;
     for (const Member& member : run.members)
       valued += std::max(member.valued, run.owner == &member ? run.reservation : 0);
-    const uint64_t pinned = due_to_pins(run, pins, valued, tier, window_);
+    const uint64_t pinned = due_to_pins(run, sum_of(run.members, &Member::pins), valued, tier, window_);
     if (tier == Tier::quota || tier == Tier::reuse)
       sum.ceiling = std::min(sum.ceiling, std::max(with_room_to_grow(valued, window_), pinned));
     if (tier == Tier::quota) sum.ceiling = std::min(sum.ceiling, std::max(run.quota, pinned));
     const uint64_t own = run.usable_reservation();
     // An owner leaves its relatives none of the reservation, so their window lies beyond it.
     if (tier == Tier::window) sum.ceiling = std::min(sum.ceiling, window_ + (run.owner != nullptr ? own : 0));
+    // Its headroom may lie beyond its limit. What it has stated was admitted, and goes before any quota.
+    const uint64_t wanted = sum_of(run.members, [&](const Member& member) {
+      if (is_relative(member)) return need_of(member, Tier::unproven).ceiling;
+      return due_to_pins(run, run.stated_headroom != 0 ? member.pins : 0, 0, Tier::quota, window_);
+    });
+    const uint64_t stated = std::min(wanted, run.stated_headroom);
+    const uint64_t common =
+        run.owner != nullptr ? std::min(wanted - stated, window_ + common_headroom(unreserved_)) : 0;
+    const uint64_t limit = std::min(std::max(run.stated_limit, own + common) + stated, run.room.now);
     return {std::max(minus_or_zero(sum.floor, own), cost_of_dividing(run)),
-            minus_or_zero(std::min(sum.ceiling, limit_of(run)), own)};
-  }
-
-  // For the same reason, the relatives' window may also lie beyond the run's stated limit.
-  [[nodiscard]] uint64_t limit_of(const RunEntry& run) const {
-    if (run.owner == nullptr) return run.limit();
-    uint64_t wanted = 0;
-    for (const Member& member : run.members)
-      wanted += &member != run.owner ? need_of(member, Tier::window).ceiling : 0;
-    return std::min(std::max(run.stated_limit, owned_by(*run.owner) + std::min(wanted, window_)),
-                    run.room.now);
+            minus_or_zero(std::min(std::max(sum.ceiling, own + stated), limit), own)};
   }
 
   // It would be killed if it were told that none are coming. They are, if stalled members are writing back.
@@ -138,7 +141,7 @@ class Planner {
     }
   }
 
-  uint64_t frames_;
+  uint64_t unreserved_;
   uint64_t window_;
   std::list<RunEntry>& runs_;
   Stalls stalls_;

@@ -28,6 +28,12 @@ Result<> check_paging_rate(const channel::RunSpec& spec) {
   return fail("a paging rate must be at least {}, or 0 for no cap", format_rate(kLeast));
 }
 
+// Headroom is admitted as a reservation is. Either may be any number, and must not wrap the sum.
+uint64_t kept_bytes(const channel::RunSpec& spec, bool has_standing) {
+  return std::min(has_standing ? 0 : spec.reserve_bytes, kUnlimited) +
+         std::min(spec.headroom_bytes, kUnlimited);
+}
+
 }  // namespace
 
 tl::expected<std::shared_ptr<Run>, Refused> Admission::join(const channel::Hello& hello, uint32_t user,
@@ -70,14 +76,14 @@ tl::expected<std::shared_ptr<Run>, Refused> Admission::open(RunRecord record) {
   }
   if (standing != nullptr) record.spec.copies = std::max(record.spec.copies, standing->copies);
   record.has_standing = standing != nullptr && runs_.is_standing_free(standing->name);
-  const uint64_t own_bytes = record.has_standing ? 0 : record.spec.reserve_bytes;
+  const uint64_t own_bytes = kept_bytes(record.spec, record.has_standing);
   FARFENCE_TRY(check_user(record.owner, own_bytes, nullptr).map_error(as(Refusal::limit)));
   std::shared_ptr<Run> predecessor;
   for (const auto& run : runs_.all()) {
     if (record.has_standing && run->cache->holding().standing && runs_.spec_of(*run).name == record.spec.name)
       predecessor = run;
   }
-  return check_cgroups(record.founder.pid, record.has_standing ? standing->bytes : own_bytes,
+  return check_cgroups(record.founder.pid, own_bytes + (record.has_standing ? standing->bytes : 0),
                        predecessor.get())
       .and_then([&] { return runs_.open(record, left_to(record.owner, nullptr) - own_bytes); })
       .map_error(as(Refusal::reservation));
@@ -112,6 +118,7 @@ Result<> Admission::change(Run& run, const Change& change) {
   channel::RunSpec spec = before;
   spec.reserve_bytes = change.reserve_bytes.value_or(spec.reserve_bytes);
   spec.limit_bytes = change.limit_bytes.value_or(spec.limit_bytes);
+  spec.headroom_bytes = change.headroom_bytes.value_or(spec.headroom_bytes);
   spec.paging_bits_per_second = change.paging_bits_per_second.value_or(spec.paging_bits_per_second);
   spec.run_class = change.run_class.value_or(spec.run_class);
 
@@ -126,9 +133,12 @@ Result<> Admission::change(Run& run, const Change& change) {
 
 Result<> Admission::ask_for(Run& run, const channel::RunSpec& spec) {
   const std::lock_guard lock(judging_);
-  if (spec.reserve_bytes > runs_.spec_of(run).reserve_bytes) {
-    FARFENCE_TRY(check_user(run.record.owner, spec.reserve_bytes, &run));
-    FARFENCE_TRY(check_cgroups(chief_process(run), spec.reserve_bytes, &run));
+  const CacheRun::Holding holding = run.cache->holding();
+  if (const uint64_t own = kept_bytes(spec, holding.standing);
+      own > kept_bytes(runs_.spec_of(run), holding.standing)) {
+    FARFENCE_TRY(check_user(run.record.owner, own, &run));
+    FARFENCE_TRY(check_cgroups(chief_process(run),
+                               own + (holding.standing ? holding.promised * kPageBytes : 0), &run));
   }
   return run.cache->change(spec, clock_now());
 }
@@ -170,8 +180,8 @@ uint64_t Admission::left_to(uint32_t user, const Run* self) const {
   uint64_t left = user_reserve_bytes_;
   for (const auto& run : runs_.all()) {
     if (run.get() == self || run->record.owner != user) continue;
-    if (const CacheRun::Holding holding = run->cache->holding(); !holding.standing)
-      left = minus_or_zero(left, holding.promised * kPageBytes);
+    const CacheRun::Holding holding = run->cache->holding();
+    left = minus_or_zero(left, ((holding.standing ? 0 : holding.promised) + holding.headroom) * kPageBytes);
   }
   return left;
 }
@@ -187,7 +197,8 @@ Result<> Admission::check_cgroups(int pid, uint64_t reserve_bytes, const Run* se
   if (reserve_bytes == 0) return {};
   std::vector<PlacedReservation> others;
   for (const auto& run : runs_.all()) {
-    const uint64_t frames = run->cache->holding().reserved;
+    const CacheRun::Holding holding = run->cache->holding();
+    const uint64_t frames = holding.reserved + holding.headroom;
     if (run.get() != self && frames != 0) others.push_back({chief_process(*run), frames});
   }
   return check_fits_cgroups({pid, with_slack(frames_in(reserve_bytes))}, others);

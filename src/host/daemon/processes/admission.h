@@ -28,6 +28,7 @@ class Admission {
   struct Change {
     std::optional<uint64_t> reserve_bytes;
     std::optional<uint64_t> limit_bytes;
+    std::optional<uint64_t> headroom_bytes;
     std::optional<uint64_t> paging_bits_per_second;
     std::optional<channel::Class> run_class;
   };

@@ -12,13 +12,17 @@ constexpr Duration kSurveyEvery = 1s;
 constexpr Duration kShortestLook = 50ms;
 constexpr double kFastestBytesPerSecond = 2e9;
 
-// The rest is for files, and for local memory that grows between two looks.
+// For files, and for local memory that grows between two looks.
+uint64_t margin_of(uint64_t limit_bytes) { return std::clamp<uint64_t>(limit_bytes / 8, 4 << 20, 1 << 30); }
+
 uint64_t usable_frames(uint64_t limit_bytes) {
-  return minus_or_zero(limit_bytes, std::clamp<uint64_t>(limit_bytes / 8, 4 << 20, 1 << 30)) / kPageBytes;
+  return minus_or_zero(limit_bytes, margin_of(limit_bytes)) / kPageBytes;
 }
 
+uint64_t kept_for(const CacheRun::Holding& holding) { return holding.reserved + holding.headroom; }
+
 uint64_t in_hand(const CacheRun::Holding& holding) {
-  return std::max({holding.held, holding.allowance, holding.reserved});
+  return std::max({holding.held, holding.allowance, kept_for(holding)});
 }
 
 std::vector<MemoryBound> limited_cgroups(const std::string& membership) {
@@ -51,6 +55,7 @@ void drop_reservations_beyond(uint64_t usable, std::span<CacheRun::Holding> hold
     if (holding.reserved > usable) holding.reserved = 0;
     usable -= holding.reserved;
   }
+  for (CacheRun::Holding& holding : in_turn) usable -= holding.headroom = std::min(holding.headroom, usable);
 }
 
 std::vector<uint64_t> divide_room(uint64_t room, std::span<const CacheRun::Holding> holdings) {
@@ -66,7 +71,7 @@ std::vector<uint64_t> divide_room(uint64_t room, std::span<const CacheRun::Holdi
     // Pinned pages stay whatever their part is, so the others must make room for them.
     const uint64_t pages = holding.pins + (waits ? 0 : holding.valued);
     const uint64_t worth = worth_in(tier, pages, holding.scanning, window);
-    return FrameClaim{holding.reserved, std::min(in_hand(holding) + step, worth)};
+    return FrameClaim{kept_for(holding), std::min(in_hand(holding) + step, worth)};
   });
   for (size_t i = 0; i < parts.size(); ++i) {
     const uint64_t within_reach = in_hand(holdings[i]) + spare;
@@ -175,19 +180,31 @@ void MemoryCgroups::divide(Group& group, Instant now) {
   uint64_t processes = 0;
   for (const auto& [occupant, room] : group.rooms) {
     const auto run = occupant.run.lock();
-    far += holdings.emplace_back(run ? run->holding_of(occupant.part) : CacheRun::Holding()).held;
-    processes += holdings.back().processes;
+    const auto& holding = holdings.emplace_back(run ? run->holding_of(occupant.part) : CacheRun::Holding());
+    far += minus_or_zero(holding.held, holding.inherited);
+    processes += holding.processes;
   }
   const uint64_t limit = group.bound.bytes();
   const uint64_t used = group.bound.unreclaimable_bytes();
   const uint64_t local = minus_or_zero(used / kPageBytes, far);
   const uint64_t room = minus_or_zero(usable_frames(limit), local);
   // A process's outbox can fill with copies of its pages at any moment.
-  const uint64_t outboxes = std::min(std::max(processes, uint64_t{1}) * channel::kOutboxSlots, room / 2);
+  processes = std::max(processes, uint64_t{1});
+  const uint64_t outboxes = std::min(processes * channel::kOutboxSlots, room / 2);
   drop_reservations_beyond(usable_frames(limit), holdings);
   const std::vector<uint64_t> parts = divide_room(room - outboxes, holdings);
+  // Pages that have no frame may take half of the margin too, since the only other way is to wait or be
+  // killed.
+  const uint64_t unfilled = sum_of(holdings, [](const auto& holding) {
+    return minus_or_zero(holding.reserved + holding.inherited, holding.held);
+  });
+  *group.unused = minus_or_zero(minus_or_zero(limit, used + margin_of(limit) / 2) / kPageBytes, unfilled);
   auto part = parts.begin();
-  for (auto& [occupant, own] : group.rooms) own = {.now = *part++, .at_most = usable_frames(limit)};
+  for (auto& [occupant, own] : group.rooms)
+    own = {.now = *part++,
+           .at_most = usable_frames(limit),
+           .loose = outboxes / processes,
+           .unused = group.unused};
 
   const double seconds =
       std::min(static_cast<double>(minus_or_zero(limit, used)) / kFastestBytesPerSecond, 1.0);
@@ -203,7 +220,7 @@ Instant MemoryCgroups::confine_runs(Instant now) {
     due = std::min(due, group.due);
     for (const auto& [occupant, room] : group.rooms) {
       Room& least = confined_[occupant];
-      least = {std::min(least.now, room.now), std::min(least.at_most, room.at_most)};
+      least = least.within(room);
       before.try_emplace(occupant);
     }
   }

@@ -46,6 +46,7 @@ class MemoryCgroups {
     MemoryBound bound;
     Rooms rooms;
     Instant due;
+    std::shared_ptr<std::atomic<uint64_t>> unused = std::make_shared<std::atomic<uint64_t>>();
   };
 
   const std::vector<MemoryBound>& limits_of(int pid);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "host/paging/parents_copies.h"
+
 namespace farfence::host {
 
 using channel::Refusal;
@@ -94,6 +96,9 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
       return flush(call);
     case Kind::take_in:
       return take_in(call.pages);
+    case Kind::lock:
+      call.value = context_.frames.lock(context_.channel.locked_pages) ? 1 : 0;
+      return Refusal::none;
     case Kind::fork_look:
     case Kind::fork_look_again:
       return look_before_fork(call, now);
@@ -105,6 +110,7 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
       return Refusal::none;
     case Kind::fork_end:
       context_.sole_copy_under_fork = false;
+      if (context_.fork == ForkStage::handed_over) ration_copies(context_);
       snapshot_.reset();
       return Refusal::none;
   }

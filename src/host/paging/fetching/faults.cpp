@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "host/paging/parents_copies.h"
+
 namespace farfence::host {
 namespace {
 
@@ -43,7 +45,7 @@ bool Faults::try_plain(const Fault& fault, Errands& errands, Instant now) {
   const PageWord word = context_.table.word(page);
   if (word.state == PageState::unprotecting) return fault.protection;
   if (word.state == PageState::clean)
-    return fault.protection && errands.writes.claim(fault, /*look_ahead=*/true);
+    return fault.protection && !context_.rations_copies && errands.writes.claim(fault, /*look_ahead=*/true);
   if (word.state == PageState::loading) return word.awaited && loader_.join(fault, now);
   if (word.state != PageState::absent || queueing_) return false;
   if (context_.table.version(page) == 0 ? context_.short_of_replicas : context_.scanning) return false;
@@ -181,6 +183,10 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
     case PageState::loading:
       return serve_loading(fault, now);
     case PageState::outbox:
+      // A job that took each page back before it was written would never give up a frame.
+      if (!context_.run.latency_class && context_.giving_way() && context_.fork == ForkStage::none &&
+          !eviction_.short_of_replicas())
+        return false;
       return serve_from_outbox(fault);
     case PageState::installing:
       // Zeros wake their waiters, whether or not they can be mapped.
@@ -225,6 +231,7 @@ bool Faults::serve_mapped(const Fault& fault, PageState state, Instant now) {
   const bool could_make_room =
       context_.fork == ForkStage::none && (!eviction_.is_stuck(now) || eviction_.short_of_replicas());
   if (could_make_room && !inherited.may_copy(page, context_.frames, now)) return false;
+  if (!parent_may_copy(context_, now)) return false;
   if (is_mapped_dirty(state)) {
     if (!context_.space.unprotect({page, 1})) return false;
     inherited.on_write(page);
@@ -233,7 +240,8 @@ bool Faults::serve_mapped(const Fault& fault, PageState state, Instant now) {
   if (writes_must_wait()) return false;
   if (state == PageState::stuck_clean || context_.frozen())
     return FirstWrites::lift_at_once(context_, fault, state);
-  return errands_->writes.claim(fault, /*look_ahead=*/!eviction_.short_of_replicas());
+  return errands_->writes.claim(fault,
+                                /*look_ahead=*/!eviction_.short_of_replicas() && !context_.rations_copies);
 }
 
 bool Faults::serve_absent(const Fault& fault, Instant now) {

@@ -1,0 +1,38 @@
+#include "host/paging/parents_copies.h"
+
+namespace farfence::host {
+
+void ration_copies(Context& context) {
+  PageTable& table = context.table;
+  if (table.mapped() <= context.frames.loose_copies() || context.frames.has_room_to_copy(table.mapped()))
+    return;
+  context.rations_copies.set(true);
+  // One call protects many runs, and what lies between them. So no page there may be on its way in or out.
+  std::vector<ResidentRun> runs;
+  const auto guard = [&] {
+    table.inherited.guard_parent(context.channel, std::exchange(runs, {}), context.space);
+  };
+  for (const Extent extent : context.map.open_extents()) {
+    for (Page page = first_page_of(extent); table.holds_any(extent) && page < first_page_of(extent + 1);
+         ++page) {
+      const PageState state = table.state(page);
+      if (is_mapped_dirty(state)) append_resident(runs, page, /*dirty=*/true);
+      if (is_in_call(state) || state == PageState::moving) guard();
+    }
+  }
+  guard();
+}
+
+bool parent_may_copy(Context& context, Instant now) {
+  // A write goes ahead after this long, since whatever keeps the child's pages may be waiting for the writer.
+  constexpr Duration kLongestWait = 500ms;
+  if (!context.rations_copies || context.fork != ForkStage::none) return true;
+  const Copying answer = context.frames.ask_to_copy();
+  context.rations_copies.set(answer != Copying::has_no_child);
+  context.copy_waits_since = std::min(context.copy_waits_since, now);
+  if (answer == Copying::must_wait && now - context.copy_waits_since < kLongestWait) return false;
+  context.copy_waits_since = kNever;
+  return true;
+}
+
+}  // namespace farfence::host
