@@ -152,7 +152,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
     }
     sightings_.note(caller, {address, exchange.now, exchange.request.path, beat->leaving != 0});
     config_.members->note_heard(wire::Role::host, address, beat->name.view(), net::identity_of(caller));
-    progress_.note(caller, beat->unsafe_extents, beat->copies_repaired, exchange.now);
+    progress_.note(caller, beat->unsafe_extents, beat->copies_repaired, exchange.now, beat->missing_thirds);
     if (beat->awaits_donor != 0) progress_.note_waiting(caller, exchange.now);
     others = demand_.note(caller, *beat);
     directory_.on_introduction(beat->other_donor);

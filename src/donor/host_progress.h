@@ -10,7 +10,7 @@ namespace farfence::donor {
 
 // Which hosts do their own repairs. Being heard proves nothing: a host *copes* while its heartbeats count no
 // unsafe extent, or fewer than ever since its trouble began and more repairs, at a pace that will end it in
-// time. Frees lower the count too. Safe for any thread.
+// time. Frees lower the count too. Third copies are judged apart, in the same way. Safe for any thread.
 class HostProgress {
  public:
   // The wait for progress counts from the first call.
@@ -24,43 +24,42 @@ class HostProgress {
     return now - std::min(started_, now);
   }
 
-  void note(const CallerId& id, uint64_t unsafe_extents, uint64_t repairs, Instant now) {
+  void note(const CallerId& id, uint64_t unsafe_extents, uint64_t repairs, Instant now,
+            uint64_t missing_thirds = 0) {
     if (unsafe_extents == wire::kNotCounted) return;
     const std::lock_guard lock(mutex_);
     Host& host = hosts_[id];
-    // The audits that follow this donor's own start are no progress, or one that kept restarting would
-    // vouch for a host that is stuck.
-    const bool advances = unsafe_extents < host.least && repairs > host.repairs && has_waited(now);
-    if (unsafe_extents == 0 || (advances && is_on_time(host, unsafe_extents, now)))
-      host.copes_until = now + wire::kHostAwayAfter;
-    if (host.least == 0) host.trouble_known_at = now + kTimeToCount;
-    if (now < host.trouble_known_at) {
-      host.first = host.least = unsafe_extents;
-      host.repairs = repairs;
-    } else if (unsafe_extents < host.least) {
-      host.least = unsafe_extents;
-      host.repairs = std::max(host.repairs, repairs);
-    }
+    // Third copies give way to every host's second ones.
+    if (note_count(host.seconds, unsafe_extents, repairs, now))
+      thirds_excused_until_ = now + wire::kHostAwayAfter;
+    note_count(host.thirds, missing_thirds, repairs, now);
   }
 
   // It puts its repairs off for a donor that has said that it will be back. That excuses it only so long.
   void note_waiting(const CallerId& id, Instant now) {
     const std::lock_guard lock(mutex_);
     Host& host = hosts_[id];
-    if (now < host.trouble_known_at + wire::kLongestRestart) host.copes_until = now + wire::kHostAwayAfter;
+    for (Backlog* backlog : {&host.seconds, &host.thirds}) {
+      if (now < backlog->trouble_known_at + wire::kLongestRestart)
+        backlog->copes_until = now + wire::kHostAwayAfter;
+    }
   }
 
   // It passes for coping until the other donors have been told too, or their offers would bring it back.
   void forget(const CallerId& id, Instant now) {
     const std::lock_guard lock(mutex_);
-    hosts_[id] = {.copes_until = now + wire::kHostAwayAfter};
+    const Backlog none{.copes_until = now + wire::kHostAwayAfter};
+    hosts_[id] = {none, none};
   }
 
   [[nodiscard]] wire::HostState state_of(const CallerId& id, Instant now) const {
     const std::lock_guard lock(mutex_);
     const auto host = hosts_.find(id);
-    if (host != hosts_.end() && now < host->second.copes_until) return wire::HostState::coping;
-    return has_waited(now) ? wire::HostState::stalled : wire::HostState::unknown;
+    const bool keeps_two = host != hosts_.end() && now < host->second.seconds.copes_until;
+    if (keeps_two && now < std::max(host->second.thirds.copes_until, thirds_excused_until_))
+      return wire::HostState::coping;
+    if (!has_waited(now)) return wire::HostState::unknown;
+    return keeps_two ? wire::HostState::keeps_two : wire::HostState::stalled;
   }
 
  private:
@@ -70,7 +69,7 @@ class HostProgress {
   static constexpr Duration kTimeToStart = 30s;
   static constexpr Duration kTimeToRepair = 7min;
 
-  struct Host {
+  struct Backlog {
     uint64_t first = 0;  // The count when its trouble was known.
     uint64_t least = 0;
     uint64_t repairs = 0;  // Until that low. A daemon that restarts counts the same ones again.
@@ -78,16 +77,40 @@ class HostProgress {
     Instant copes_until;
   };
 
-  static bool is_on_time(const Host& host, uint64_t unsafe_extents, Instant now) {
+  struct Host {
+    Backlog seconds;
+    Backlog thirds;
+  };
+
+  // Returns whether a lasting repair has advanced.
+  bool note_count(Backlog& backlog, uint64_t unsafe_extents, uint64_t repairs, Instant now) const {
+    // The audits that follow this donor's own start are no progress, or one that kept restarting would
+    // vouch for a host that is stuck.
+    const bool advances = unsafe_extents < backlog.least && repairs > backlog.repairs && has_waited(now);
+    if (unsafe_extents == 0 || (advances && is_on_time(backlog, unsafe_extents, now)))
+      backlog.copes_until = now + wire::kHostAwayAfter;
+    if (backlog.least == 0) backlog.trouble_known_at = now + kTimeToCount;
+    if (now < backlog.trouble_known_at) {
+      backlog.first = backlog.least = unsafe_extents;
+      backlog.repairs = repairs;
+    } else if (unsafe_extents < backlog.least) {
+      backlog.least = unsafe_extents;
+      backlog.repairs = std::max(backlog.repairs, repairs);
+    }
+    return advances && now >= backlog.trouble_known_at;
+  }
+
+  static bool is_on_time(const Backlog& backlog, uint64_t unsafe_extents, Instant now) {
     const double time_used =
-        std::chrono::duration<double>(now - host.trouble_known_at - kTimeToStart) / kTimeToRepair;
-    return static_cast<double>(unsafe_extents) <= static_cast<double>(host.first) * (1 - time_used);
+        std::chrono::duration<double>(now - backlog.trouble_known_at - kTimeToStart) / kTimeToRepair;
+    return static_cast<double>(unsafe_extents) <= static_cast<double>(backlog.first) * (1 - time_used);
   }
 
   [[nodiscard]] bool has_waited(Instant now) const { return started_ <= now - wire::kHostAwayAfter; }
 
   mutable std::mutex mutex_;
   Instant started_ = kNever;
+  Instant thirds_excused_until_{};
   std::map<CallerId, Host> hosts_;
 };
 

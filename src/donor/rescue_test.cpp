@@ -7,6 +7,7 @@ namespace {
 using wire::HostState;
 
 constexpr uint64_t kExtent = wire::kTicketsOfProcess;  // A ticket.
+constexpr uint64_t kExtentOfThree = kExtent + 1;
 
 // The host has fallen silent, unless a test speaks for it.
 class RescueTest : public DonorTest {
@@ -48,10 +49,13 @@ class RescueTest : public DonorTest {
     }
   }
 
-  void beat_for(Duration duration, uint64_t unsafe_extents, uint64_t repaired = 0) {
+  void beat_for(Duration duration, uint64_t unsafe_extents, uint64_t repaired = 0,
+                uint64_t missing_thirds = 0) {
     for (const Instant end = now + duration; now < end; run_for(2s))
       ask(2, Kind::heartbeat, 0,
-          wire::Heartbeat{.unsafe_extents = unsafe_extents, .copies_repaired = repaired});
+          wire::Heartbeat{.unsafe_extents = unsafe_extents,
+                          .copies_repaired = repaired,
+                          .missing_thirds = missing_thirds});
   }
 };
 
@@ -189,6 +193,41 @@ TEST_F(WideRescueTest, CopiesThatAllDifferConverge) {
     EXPECT_GE(count_holders(offset, kLater + offset), 2) << offset;
 }
 
+TEST_F(WideRescueTest, TheLastOfThreeCopiesGetsTwoRescuesWhichGoAsTheOthersReturn) {
+  for (const uint32_t node : {0, 1, 2}) hold(node, {9}, kExtentOfThree);
+  run_for(30s);
+  EXPECT_TRUE(rescues().empty());
+  for (const uint32_t node : {1, 2}) nodes[node]->dead = true;
+  run_for(30s);
+  EXPECT_EQ(count_holders(0, 9), 5);
+  for (const uint32_t node : {1, 2}) {
+    nodes[node]->dead = false;
+    run_for(30s);
+    EXPECT_EQ(rescues().size(), 2 - node);
+  }
+}
+
+TEST_F(WideRescueTest, AnOutdatedCopyDoesNotCountAsTheThird) {
+  for (const uint32_t node : {0, 1, 2}) hold(node, {node == 2 ? 4U : 5U}, kExtentOfThree);
+  run_for(60s);
+  EXPECT_EQ(count_holders(0, 5), 3);
+}
+
+TEST_F(RescueTest, AHostThatGetsNoThirdCopyIsHelpedWithThat) {
+  for (const uint32_t node : {0, 1}) hold(node, {9}, kExtentOfThree);
+  beat_for(30s, 0);
+  for (uint64_t missing = 20; missing != 0; --missing) beat_for(4s, 0, 21 - missing, missing);
+  EXPECT_TRUE(rescues().empty());
+  beat_for(20s, 0, 20, 1);
+  EXPECT_EQ(count_holders(0, 9), 3);
+}
+
+TEST_F(RescueTest, AHostThatGetsNoThirdCopyIsLeftToItsOtherExtents) {
+  hold(0, {9});
+  beat_for(60s, 0, 0, 1);
+  EXPECT_TRUE(rescues().empty());
+}
+
 class HostProgressTest : public testing::Test {
  protected:
   HostProgressTest() { progress.listen_from(now); }
@@ -224,6 +263,18 @@ TEST_F(HostProgressTest, WaitingForADonorIsAnExcuseForOneRestartsTime) {
   after({0}, 20);
   EXPECT_EQ(after_waiting(20), HostState::coping);
   EXPECT_EQ(after_waiting(10), HostState::stalled);
+}
+
+TEST_F(HostProgressTest, ThirdCopiesMayWaitWhileAnotherHostMakesSecondOnes) {
+  const auto after_waiting = [&](uint64_t fewer_each_second) {
+    for (uint64_t second = 0; second < 30; ++second) {
+      progress.note({1}, 90 - second * fewer_each_second, ++repairs, now += 1s);
+      progress.note({}, 0, 0, now, 5);
+    }
+    return after({});
+  };
+  EXPECT_EQ(after_waiting(1), HostState::coping);
+  EXPECT_EQ(after_waiting(0), HostState::keeps_two);
 }
 
 TEST_F(HostProgressTest, FreesAreNoProgress) {

@@ -23,7 +23,7 @@ constexpr Duration kAnswersLast = 1s;     // As grounds for freeing a rescue.
 // The first round begins anywhere, so that a donor that keeps restarting comes to every host.
 Rescuer::Rescuer(const Name& failure_domain, Address address, Store& store, const Directory& directory,
                  const HostProgress& progress, const Syncer& syncer)
-    : failure_domain_(failure_domain),
+    : domain_(wire::digest_of(failure_domain.view())),
       address_(address),
       store_(store),
       directory_(directory),
@@ -52,12 +52,15 @@ Instant Rescuer::tick(Instant now, Sender& sender) {
 // False at the end of a round.
 bool Rescuer::begin_survey(Instant now) {
   for (const OwnerSummary& owner : store_.owners()) {
-    if (owner.id < surveyed_.owner || progress_.state_of(owner.id, now) == HostState::coping) continue;
+    const HostState state = progress_.state_of(owner.id, now);
+    if (owner.id < surveyed_.owner || state == HostState::coping) continue;
     auto own = store_.holdings_after({owner.id, owner.id == surveyed_.owner ? surveyed_.copy : 0});
     if (own.empty()) continue;
     surveyed_ = {owner.id, own.back().copy};
     // An extent that was never written needs no rescue.
-    std::erase_if(own, [](const Holding& held) { return held.digest == 0 && !wire::is_rescue(held.copy); });
+    std::erase_if(own, [&](const Holding& held) {
+      return (held.digest == 0 && !wire::is_rescue(held.copy)) || wire::looks_after(state, held.ticket);
+    });
     survey_ = Survey{.host = {.id = owner.id, .name = owner.name, .home = owner.home},
                      .began = now,
                      .own = std::move(own)};
@@ -106,28 +109,31 @@ void Rescuer::on_surveyed(Address from, const wire::Header& header, wire::Reader
   peer.unanswered_since = kNever;
   if (!survey_ || header.id != survey_id() || peer.answer) return;
   peer.answer = *answer;
+  peer.domain = wire::digest_of(answer->failure_domain.view());
   if (std::exchange(peer.pages_pulled, answer->pages_pulled) != answer->pages_pulled) peer.pulled_at = now;
   for (const Holding& holding : rest.take<Holding>(header.count))
-    survey_->others.insert({holding.ticket, {holding, from, answer->failure_domain}});
+    survey_->others.insert({holding.ticket, {holding, from, peer.domain}});
 }
 
 // A donor that has just started takes the word of one that has waited.
-bool Rescuer::host_has_stalled(Instant now) const {
+HostState Rescuer::host_state(Instant now) const {
   HostState state = progress_.state_of(survey_->host.id, now);
   for (const auto& [address, peer] : peers_) {
     if (peer.answer) state = std::max(state, peer.answer->host);
   }
-  return state == HostState::stalled;
+  return state;
 }
 
 void Rescuer::conclude(Instant now) {
   const std::vector<Holding> batch = std::exchange(survey_->own, {});
-  if (!host_has_stalled(now)) {
+  const HostState state = host_state(now);
+  if (state == HostState::unknown || state == HostState::coping) {
     surveyed_.copy = UINT64_MAX;  // On to the next host.
     return;
   }
   const bool fresh = now - survey_->began < kAnswersLast;
   for (const Holding& own : batch) {
+    if (wire::looks_after(state, own.ticket)) continue;
     std::vector<Holder> others;
     for (auto [other, end] = survey_->others.equal_range(own.ticket); other != end; ++other)
       others.push_back(other->second);
@@ -139,68 +145,87 @@ void Rescuer::conclude(Instant now) {
   }
 }
 
-// It is empty, or a third copy, or a second one whose room is needed by the hosts that are running.
+// It is empty, or one copy too many, or not the last and its room is needed by the hosts that are running.
 bool Rescuer::is_dispensable(const Holding& rescue, std::span<const Holder> others) const {
   const CallerId& host = survey_->host.id;
   if (syncer_.is_filling({host, rescue.copy})) return false;
   const auto held = store_.holdings_with(host, {&rescue.ticket, 1});
   if (held.empty() || held.back().digest != rescue.digest) return false;  // It has grown since the survey.
   if (rescue.digest == 0) return true;
-  std::set<std::string_view> domains;
+  Domains domains;
   bool in_hosts_own = false;
   for (const Holder& other : others) {
     // Of two rescues only one may count on the other. A host's own copies have lower ids than any.
     if (other.holding.digest != rescue.digest || other.holding.copy >= rescue.copy) continue;
-    domains.insert(other.failure_domain.view());
+    domains.insert(other.domain);
     in_hosts_own |= !wire::is_rescue(other.holding.copy);
   }
-  return domains.size() >= 2 || (in_hosts_own && room_for_rescues(store_) < 0);
+  return domains.size() >= wire::copies_wanted(rescue.ticket) ||
+         (in_hosts_own && room_for_rescues(store_) < 0);
 }
 
 void Rescuer::plan_offers(const Holding& own, std::span<const Holder> others, Instant now) {
+  Domains equal{domain_};
+  for (const Holder& other : others) {
+    if (other.holding.digest == own.digest) equal.insert(other.domain);
+  }
+  const bool enough = equal.size() >= wire::copies_wanted(own.ticket);
   std::set<Address> partners;
-  const auto is_elsewhere = [&](const Holder& other) { return other.failure_domain != failure_domain_; };
-  const bool has_equal = std::ranges::any_of(
-      others, [&](const Holder& other) { return is_elsewhere(other) && other.holding.digest == own.digest; });
   for (const Holder& other : others) {
     // A rescue that is no longer needed is still filled, since only its digest can show that it may go.
-    const bool wanted = has_equal ? wire::is_rescue(other.holding.copy) : is_elsewhere(other);
+    const bool wanted = enough ? wire::is_rescue(other.holding.copy) : !equal.contains(other.domain);
     if (wanted && other.holding.digest != own.digest) partners.insert(other.address);
   }
-
-  std::optional<Address> taker;
-  if (!has_equal) {
-    Doubt& doubt =
-        doubts_.try_emplace({survey_->host.id, own.copy}, Doubt{.hope = now, .offered = now}).first->second;
-    // The last offer has been answered by now, however long a round takes.
-    const bool in_vain = std::exchange(doubt.offered, now) - doubt.hope >= kPatience;
-    if (in_vain) doubt.hope = now;
-    if (in_vain && partners.empty()) ++doubt.takers_tried;
-    // In a large fleet, all that this donor has of one process goes to one taker.
-    const bool scatters = peers_.size() < wire::kMostDonorsToScatterOver;
-    const uint64_t seed = scatters ? own.ticket : own.ticket / wire::kTicketsOfProcess;
-    if (in_vain || partners.empty()) taker = choose_taker(seed + doubt.takers_tried, others);
-    if (in_vain && !partners.empty()) ++doubt.takers_tried;  // This one gets a single offer.
-    if (taker) partners.insert(*taker);
-  }
+  const std::optional<Address> taker = enough ? std::nullopt : seek_taker(own, others, std::move(equal), now);
+  if (taker) partners.insert(*taker);
   for (const Address to : partners) offers_.push_back({own, to, to == taker});
+}
+
+// One rescue is made at a time. `served` are the domains that have all the pages.
+std::optional<Address> Rescuer::seek_taker(const Holding& own, std::span<const Holder> others, Domains served,
+                                           Instant now) {
+  Doubt& doubt =
+      doubts_.try_emplace({survey_->host.id, own.copy}, Doubt{.hope = now, .offered = now}).first->second;
+  doubt.domains_needed = wire::copies_wanted(own.ticket) - served.size();
+  std::erase_if(doubt.held, [&](const auto& entry) { return served.contains(entry.first); });
+  bool none_to_fill = true;
+  for (const Holder& other : others) {
+    if (served.contains(other.domain)) continue;
+    if (doubt.held[other.domain].all()) {
+      served.insert(other.domain);
+    } else {
+      none_to_fill = false;
+    }
+  }
+  // The last offer has been answered by now, however long a round takes.
+  const bool in_vain = std::exchange(doubt.offered, now) - doubt.hope >= kPatience;
+  if (in_vain) {
+    doubt.hope = now;
+    doubt.held.clear();
+  }
+  if (!in_vain && !none_to_fill) return std::nullopt;
+  if (in_vain && none_to_fill) ++doubt.takers_tried;
+  // In a large fleet, all that this donor has of one process goes to one taker.
+  const bool scatters = peers_.size() < wire::kMostDonorsToScatterOver;
+  const uint64_t seed = (scatters ? own.ticket : own.ticket / wire::kTicketsOfProcess) + doubt.takers_tried;
+  if (!none_to_fill) ++doubt.takers_tried;  // This one gets a single offer.
+  return choose_taker(seed, others, served);
 }
 
 // The seed decides, so two holders whose copies differ choose the same donor if it will do for both.
 // One that has an outdated copy is the last resort.
-std::optional<Address> Rescuer::choose_taker(uint64_t seed, std::span<const Holder> others) {
+std::optional<Address> Rescuer::choose_taker(uint64_t seed, std::span<const Holder> others,
+                                             const Domains& served) {
   const auto merit = [&](const auto& entry) {
     const auto& [address, peer] = entry;
     const auto is_its_rescue = [&](const Holder& other) {
       return other.address == address && wire::is_rescue(other.holding.copy);
     };
-    const bool able = peer.answer && peer.answer->room_extents != 0 &&
-                      peer.answer->failure_domain != failure_domain_ &&
+    const bool able = peer.answer && peer.answer->room_extents != 0 && !served.contains(peer.domain) &&
                       std::ranges::none_of(others, is_its_rescue);
-    return std::tuple(
-        able, std::ranges::count(others, address, &Holder::address) == 0,
-        able && std::ranges::count(others, peer.answer->failure_domain, &Holder::failure_domain) == 0,
-        scramble(seed ^ scramble(address.digest())));
+    return std::tuple(able, std::ranges::count(others, address, &Holder::address) == 0,
+                      able && std::ranges::count(others, peer.domain, &Holder::domain) == 0,
+                      scramble(seed ^ scramble(address.digest())));
   };
   const auto best = std::ranges::max_element(peers_, {}, merit);
   if (best == peers_.end() || !std::get<0>(merit(*best))) return std::nullopt;
@@ -226,7 +251,17 @@ void Rescuer::on_offer_answered(Address from, wire::Reader rest, Instant now) {
   if (doubt == doubts_.end() || peer == peers_.end()) return;
   // These pages may be far back in its queue.
   if (answer->pulling != 0 && now - peer->second.pulled_at < kPatience) doubt->second.hope = now;
-  if ((doubt->second.exposed &= pages_in(answer->lacking)).none()) doubts_.erase(doubt);
+  doubt->second.held[peer->second.domain] |= ~pages_in(answer->lacking);
+  if (doubt->second.is_settled()) doubts_.erase(doubt);
+}
+
+bool Rescuer::Doubt::is_settled() const {
+  std::array<PageSet, kMostCopies> in_so_many{PageSet().set()};  // Domains, or more.
+  for (const auto& [domain, pages] : held) {
+    for (size_t count = domains_needed; count != 0; --count)
+      in_so_many[count] |= in_so_many[count - 1] & pages;
+  }
+  return in_so_many[domains_needed].all();
 }
 
 }  // namespace farfence::donor

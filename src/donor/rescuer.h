@@ -1,9 +1,12 @@
-// Keeps two copies of the extents of hosts that do not. See docs/architecture.md, "Rescue".
+// Keeps up the copies of the extents of hosts that do not. See docs/architecture.md, "Rescue".
 //
-// Each donor sees to it that the pages which it holds are also in another failure domain. It goes round those
-// hosts' copies, a batch at a time, asks the other donors what they hold of the same extents, and offers its
-// pages where they may be lacking. It remembers nothing that the next rounds would not find out again.
+// Each donor sees to it that the pages which it holds are in as many failure domains as their ticket says. It
+// goes round those hosts' copies, a batch at a time, asks the other donors what they hold of the same
+// extents, and offers its pages where they may be lacking. It remembers nothing that the next rounds would
+// not find out again.
 #pragma once
+
+#include <set>
 
 #include "donor/directory.h"
 #include "donor/taker.h"
@@ -22,16 +25,18 @@ class Rescuer {
   Instant tick(Instant now, Sender& sender);
 
  private:
+  using Domains = std::set<uint32_t>;
   struct Peer {
     Instant unanswered_since = kNever;
     std::optional<wire::Surveyed> answer;  // To the survey under way.
+    uint32_t domain = 0;                   // Its digest.
     uint64_t pages_pulled = 0;
     Instant pulled_at;  // When that count was last seen to change.
   };
   struct Holder {
     wire::Holding holding;
     Address address;
-    Name failure_domain;
+    uint32_t domain = 0;
   };
   struct Survey {
     wire::Absentee host;
@@ -39,10 +44,13 @@ class Rescuer {
     std::vector<wire::Holding> own;
     std::multimap<uint64_t, Holder> others;  // By ticket.
   };
-  // About a copy that has no equal in another failure domain.
+  // About a copy that has equals in too few other failure domains.
   struct Doubt {
-    PageSet exposed = PageSet().set();  // Lacking by every answer so far.
-    Instant hope;                       // When the doubt arose, or a taker last showed progress.
+    [[nodiscard]] bool is_settled() const;
+
+    size_t domains_needed = 0;         // Besides those with an equal.
+    std::map<uint32_t, PageSet> held;  // By domain: the pages that some answer from there did not lack.
+    Instant hope;                      // When the doubt arose, or a taker last showed progress.
     Instant offered;
     uint64_t takers_tried = 0;
   };
@@ -55,15 +63,17 @@ class Rescuer {
   bool begin_survey(Instant now);
   void end_round(Instant now);
   bool ask_peers(Instant now, Sender& sender);
-  [[nodiscard]] bool host_has_stalled(Instant now) const;
+  [[nodiscard]] wire::HostState host_state(Instant now) const;
   void conclude(Instant now);
   [[nodiscard]] bool is_dispensable(const wire::Holding& rescue, std::span<const Holder> others) const;
   void plan_offers(const wire::Holding& own, std::span<const Holder> others, Instant now);
-  std::optional<Address> choose_taker(uint64_t seed, std::span<const Holder> others);
+  std::optional<Address> seek_taker(const wire::Holding& own, std::span<const Holder> others, Domains served,
+                                    Instant now);
+  std::optional<Address> choose_taker(uint64_t seed, std::span<const Holder> others, const Domains& served);
   void send_offer(const PlannedOffer& planned, Sender& sender);
   [[nodiscard]] uint64_t survey_id() const { return survey_->began.time_since_epoch().count(); }
 
-  const Name failure_domain_;
+  const uint32_t domain_;
   const Address address_;
   Store& store_;
   const Directory& directory_;

@@ -31,7 +31,7 @@ wire::Surveyed Taker::describe(const wire::Absentee& host, Instant now) const {
 wire::OfferAnswer Taker::take(const wire::Absentee& host, const wire::Offer& offer, Address source,
                               Instant now) {
   wire::OfferAnswer answer{.owner = host.id, .copy = offer.copy};
-  const bool welcome = progress_.state_of(host.id, now) != wire::HostState::coping;
+  const bool welcome = !wire::looks_after(progress_.state_of(host.id, now), offer.ticket);
   if (welcome && offer.wants_rescue != 0 && room() != 0) store_.add_rescue(host, offer.ticket);
 
   wire::Sync sync{.ticket = offer.ticket, .rank = wire::SyncRank::rescue};

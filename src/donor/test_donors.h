@@ -21,7 +21,7 @@ using Message = std::vector<std::byte>;
 
 inline constexpr uint32_t kDonors = 3;
 inline constexpr uint32_t kHostPort = 99;
-inline constexpr uint64_t kTicket = 77;
+inline constexpr uint64_t kTicket = 78;
 
 inline Address address_of(uint32_t node) { return {1, node + 1}; }
 
@@ -47,7 +47,7 @@ class DonorTest : public testing::Test {
     Node(DonorTest& owner, uint32_t index)
         : test(owner),
           address(address_of(index)),
-          store(Store::open(medium, {40, 1, 1})),
+          store(Store::open(medium, {40, 1, 1 + index})),
           donor({Name::from(fmt::format("donor-{}", index)),
                  Name::from(std::to_string(index)),
                  address,

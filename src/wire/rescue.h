@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/text.h"
+#include "wire/copies.h"
 #include "wire/pages.h"
 
 namespace farfence::wire {
@@ -13,7 +14,16 @@ struct Absentee {
 };
 
 // As one donor sees it. Where donors differ, the later of these counts.
-enum class HostState : uint32_t { unknown, stalled, coping };
+enum class HostState : uint32_t {
+  unknown,
+  stalled,
+  keeps_two,  // It copes, except with third copies.
+  coping,
+};
+
+constexpr bool looks_after(HostState host, uint64_t ticket) {
+  return host >= (copies_wanted(ticket) == kLeastCopies ? HostState::keeps_two : HostState::coping);
+}
 
 struct Surveyed {
   Name failure_domain;
