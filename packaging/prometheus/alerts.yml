@@ -61,6 +61,16 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.host }} has had pages with one copy for five minutes"}
+      - alert: FarfenceThirdCopyMissing
+        expr: farfence_host_missing_third_bytes > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Runs on {{ $labels.host }} have had two of their three copies for five minutes"}
+      - alert: FarfenceChecksSlow
+        expr: farfence_host_unchecked_bytes > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.host }} has had copies that are unchecked for damage for half an hour"}
       - alert: FarfenceHostCutOff
         expr: farfence_problem{code=~"PATH_DOWN|HOST_REFUSED"}
         for: 2m

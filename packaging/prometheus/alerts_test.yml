@@ -9,13 +9,22 @@ tests:
       - {series: 'farfence_host_blocked{host="h"}', values: 0+0x10}
       - {series: 'farfence_donor_up{donor="d"}', values: 1 0 1+0x8}
       - {series: 'farfence_host_single_copy_bytes{host="h"}', values: 0 9 5 0+0x7}
+      - {series: 'farfence_host_missing_third_bytes{host="h"}', values: 0 9 9 5 0+0x6}
+      - {series: 'farfence_host_unchecked_bytes{host="h"}', values: 9+0x10}
       - {series: 'farfence_host_refusals_total{host="h",cause="limit"}', values: 0+1x10}
       - {series: 'farfence_partition_quota_bytes{host="h",partition="p"}', values: 8+0x10}
       - {series: 'farfence_partition_reserved_bytes{host="h",partition="p"}', values: 8+0x10}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[10m])', eval_time: 10m, exp_samples: []}
 
-  - name: every rule fires
+  - name: checks that take longer than a full donor's are reported
+    interval: 1m
+    input_series:
+      - {series: 'farfence_host_unchecked_bytes{host="h"}', values: 9+0x31}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing",alertname="FarfenceChecksSlow"})', eval_time: 31m, exp_samples: [{labels: '{}', value: 1}]}
+
+  - name: every other rule fires
     interval: 1m
     input_series:
       - {series: 'farfence_problem{code="PAGES_LOST"}', values: 1+0x10}
@@ -29,9 +38,10 @@ tests:
       - {series: 'farfence_host_blocked{host="h"}', values: 1+0x10}
       - {series: 'farfence_donor_up{donor="d"}', values: 0+0x10}
       - {series: 'farfence_host_single_copy_bytes{host="h"}', values: 9+0x10}
+      - {series: 'farfence_host_missing_third_bytes{host="h"}', values: 9+0x10}
       - {series: 'farfence_host_refusals_total{host="h",cause="capacity"}', values: 0+1x10}
       - {series: 'farfence_partition_quota_bytes{host="h",partition="p"}', values: 7+0x10}
       - {series: 'farfence_partition_reserved_bytes{host="h",partition="p"}', values: 8+0x10}
     promql_expr_test:
-      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 10m, exp_samples: [{labels: '{}', value: 13}]}
+      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 10m, exp_samples: [{labels: '{}', value: 14}]}
       - {expr: 'count(ALERTS{alertstate="firing",alertname="FarfenceHostCutOff"})', eval_time: 10m, exp_samples: [{labels: '{}', value: 2}]}

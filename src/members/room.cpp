@@ -197,6 +197,13 @@ Domains all_domains(const FleetTable& table) {
   return {table, [](const Donor& /*donor*/) { return true; }};
 }
 
+// A domain takes only one copy of each extent.
+uint64_t copies_left_over(const std::vector<Domain>& domains, uint64_t extents, uint64_t copies) {
+  for (const Domain& domain : domains)
+    copies -= std::min({copies, static_cast<uint64_t>(domain.capacity), extents});
+  return copies;
+}
+
 // `lost` is a part of one of the domains, or nothing.
 std::optional<Shortage> shortage_after(std::vector<Domain> domains, const Domain& lost, uint64_t extents) {
   if (const auto own = std::ranges::find(domains, lost.id, &Domain::id); own != domains.end()) {
@@ -206,12 +213,9 @@ std::optional<Shortage> shortage_after(std::vector<Domain> domains, const Domain
   std::erase_if(domains, [](const Domain& domain) { return domain.capacity == 0; });
   if (domains.size() < 2) return Shortage{Shortage::Of::domains};
 
-  uint64_t lacking = 2 * extents;  // A domain takes only one copy of each.
+  const uint64_t lacking = copies_left_over(domains, extents, kLeastCopies * extents);
   double free = 0;
-  for (const Domain& domain : domains) {
-    lacking -= std::min({lacking, static_cast<uint64_t>(domain.capacity), extents});
-    free += domain.free;
-  }
+  for (const Domain& domain : domains) free += domain.free;
   if (lacking != 0) return Shortage{Shortage::Of::room, lacking};
   if (domains.size() == 2) return std::nullopt;  // Any room that is enough is then in the right place.
   for (const Domain& domain : domains) {
@@ -276,6 +280,17 @@ bool Room::has_room_for_partners() const {
     if (domains.size() == 2 && other.largest < other.capacity) room -= other.largest;
     return own.copies <= room;
   });
+}
+
+// All the extents must fit, and so must those with three copies alone.
+std::optional<Shortage> Room::shortage_of_thirds() const {
+  if (table_.thirds == 0) return std::nullopt;
+  std::vector<Domain> domains = Domains(table_, &Donor::stays).widest_first;
+  std::erase_if(domains, [](const Domain& domain) { return domain.capacity == 0; });
+  if (domains.size() < kMostCopies) return Shortage{Shortage::Of::domains};
+  const uint64_t lacking = std::max(copies_left_over(domains, table_.extents, table_.copies_wanted()),
+                                    copies_left_over(domains, table_.thirds, kMostCopies * table_.thirds));
+  return lacking == 0 ? std::nullopt : std::optional(Shortage{Shortage::Of::room, lacking});
 }
 
 std::optional<Shortage> Room::shortage() const {

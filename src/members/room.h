@@ -22,7 +22,7 @@ struct Ceiling {
   uint32_t largest_size;  // In extents. A donor's room beyond this does not count.
 };
 
-// Why some extents could not have two copies.
+// Why some extents could not have their copies.
 struct Shortage {
   enum class Of : uint8_t {
     domains,
@@ -57,7 +57,9 @@ class Room {
   // seems to have room, which hosts' repairs may be about to need.
   [[nodiscard]] bool has_room_for_partners() const;
 
-  // Among the donors that stay.
+  // Of third copies, among the donors that stay.
+  [[nodiscard]] std::optional<Shortage> shortage_of_thirds() const;
+  // Likewise, of the first two.
   [[nodiscard]] std::optional<Shortage> shortage() const;
   // The same after the loss of each donor, in the table's order.
   [[nodiscard]] std::vector<std::optional<Shortage>> shortage_without_each() const;

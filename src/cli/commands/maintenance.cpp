@@ -107,9 +107,9 @@ void await_hosts(Fleet& fleet, std::vector<Node>& hosts, const Node& donor) {
   });
   fleet.refresh(latest);  // One may have heard of it while it was counting.
   for (size_t host = 0; host < latest.size(); ++host) {
-    if (latest[host].status)
-      (*answering[static_cast<ptrdiff_t>(host)].status)["committed_bytes"] =
-          count_of(latest[host], "committed_bytes");
+    if (!latest[host].status) continue;
+    for (const char* key : {"committed_bytes", "three_copy_bytes"})
+      (*answering[static_cast<ptrdiff_t>(host)].status)[key] = count_of(latest[host], key);
   }
 }
 
@@ -150,13 +150,16 @@ Result<int> drain(const Settings& settings, Fleet& fleet, const Survey& survey, 
 }
 
 Result<int> ok_to_stop(const Settings& settings, Fleet& /*fleet*/, const Survey& survey, const Node& donor) {
-  const auto objections = objections_to_stopping(survey, donor);
+  auto objections = objections_to_stopping(survey, donor);
+  const bool minds_thirds = objections.empty() && !settings.flag("allow-two-copies");
+  if (minds_thirds) objections = objections_for_third_copies(survey, donor);
   if (settings.flag("json")) {
     print_json({{"donor", donor.name}, {"ok_to_stop", objections.empty()}, {"reasons", objections}});
   } else if (objections.empty()) {
     say(fmt::format("Yes: {} may be stopped.", donor.name));
   } else {
     say(fmt::format("No: {}.", fmt::join(objections, "; ")));
+    if (minds_thirds) say("Those runs would go on with two copies. If that will do, add --allow-two-copies.");
   }
   return objections.empty() ? 0 : kExitFailure;
 }
@@ -274,13 +277,17 @@ Command drain_command() {
   const Options options{kDonorOperand,
                         {"no-wait", Type::flag, "Return once the drain has begun"},
                         {"cancel", Type::flag, "Let the donor take new copies again"}};
-  return {"drain", "Move every copy off a donor, keeping two at all times", operator_options() + options,
-          on_donor<drain>};
+  return {"drain", "Move every copy off a donor, and leave no page with fewer meanwhile",
+          operator_options() + options, on_donor<drain>};
 }
 
 Command ok_to_stop_command() {
-  return {"ok-to-stop", "Exit with 0 only if a donor may be stopped now",
-          operator_options() + Options{kDonorOperand, kJsonOption}, on_donor<ok_to_stop>};
+  const Options options{
+      kDonorOperand,
+      kJsonOption,
+      {"allow-two-copies", Type::flag, "Even if runs with three copies would be left with two"}};
+  return {"ok-to-stop", "Exit with 0 only if a donor may be stopped now", operator_options() + options,
+          on_donor<ok_to_stop>};
 }
 
 Command forget_command() {

@@ -54,6 +54,8 @@ Json totals_of(const Survey& survey) {
   return {
       {"single_copy_bytes",
        null_if_unproven(total_of(survey.hosts, "single_copy_bytes") + unverified, all_copies_seen)},
+      {"missing_third_bytes",
+       null_if_unproven(total_of(survey.hosts, "missing_third_bytes"), all_copies_seen && unverified == 0)},
       {"unchecked_bytes", null_if_unproven(total_of(survey.hosts, "unchecked_bytes"), all_copies_seen)},
       {"unverified_bytes", null_if_unproven(unverified, all_copies_seen)},
       {"lost_bytes", null_if_unproven(total_of(survey.hosts, "lost_bytes"), all_hosts_heard)},
@@ -102,6 +104,26 @@ void check_pages(const Survey& survey, Problems& problems) {
                         "Another donor failure could lose it.",
                         "Stop no other donor. If repair makes no progress, bring a donor back or add one."});
   }
+}
+
+void check_third_copies(const Survey& survey, Problems& problems) {
+  const uint64_t missing = total_of(survey.hosts, "missing_third_bytes");
+  if (missing == 0) return;
+  std::set<std::string> runs;
+  for (const Node& host : survey.hosts) {
+    for (const Json& process : list_of(host, "partitions")) {
+      if (process.value("missing_third_bytes", uint64_t{0}) != 0)
+        runs.insert(process.value("name", "") + " on " + host.name);
+    }
+  }
+  std::string what = format_size(missing) + " has fewer than its three copies";
+  if (!runs.empty()) what += ", in " + some_of({runs.begin(), runs.end()});
+  const std::optional<std::string> cause = why_no_third_copies(survey);
+  problems.push_back(
+      {"THIRD_COPY_MISSING", "warn", cause ? what + "; " + *cause : what,
+       "Those runs go on with two copies, so two more failures could lose their pages.",
+       cause ? "Bring a donor back, or add one. Until then those runs may be refused further memory."
+             : "Stop no other donor. Third copies are made once no page lacks a second."});
 }
 
 void check_hosts(const Survey& survey, Problems& problems) {
@@ -382,6 +404,7 @@ Problems problems_in(const Survey& survey) {
   }
   Problems problems;
   check_pages(survey, problems);
+  check_third_copies(survey, problems);
   check_hosts(survey, problems);
   check_refused_hosts(survey, problems);
   check_ended_boots(survey, problems);

@@ -177,6 +177,23 @@ TEST_F(Health, TwoRunningDonorsOfOneNameAreAProblem) {
   EXPECT_EQ(verdict(), "warn DONOR_DOWN");
 }
 
+TEST_F(Health, ThirdCopiesCountForStatusDrainsAndStops) {
+  set_donors({{"a", 30}, {"b", 30}, {"c", 15}, {"c", 15}});
+  host()["committed_bytes"] = host()["three_copy_bytes"] = 30 * kExtentBytes;
+  EXPECT_TRUE(objections_to_stopping(survey, survey.donors[0]).empty());
+  for (const auto objections : {objections_to_draining, objections_for_third_copies}) {
+    EXPECT_FALSE(objections(survey, survey.donors[0]).empty());
+    EXPECT_TRUE(objections(survey, survey.donors[2]).empty());
+  }
+  donor(3)["capacity_bytes"] = 29 * kExtentBytes;
+  EXPECT_EQ(objections_for_third_copies(survey, survey.donors[2]).at(0),
+            "the other donors that take pages are 4 MiB short of room for third copies");
+  EXPECT_TRUE(objections_for_third_copies(survey, survey.donors[3]).empty());
+  host()["missing_third_bytes"] = kExtentBytes;
+  EXPECT_FALSE(objections_for_third_copies(survey, survey.donors[3]).empty());
+  EXPECT_TRUE(verdict().starts_with("warn THIRD_COPY_MISSING"));
+}
+
 TEST_F(Health, ErrorsComeFirst) {
   survey.donors[0].status = fail("no answer");
   host()["single_copy_bytes"] = kExtentBytes;

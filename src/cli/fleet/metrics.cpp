@@ -23,6 +23,8 @@ struct Metric {
 
 constexpr auto kFleetMetrics = std::to_array<Metric>({
     {"single_copy_bytes", "single_copy_bytes", "Far memory not known to have two live copies."},
+    {"missing_third_bytes", "missing_third_bytes",
+     "Far memory that should have three live copies, and has fewer."},
     {"lost_bytes", "lost_bytes", "Far memory with no copy left."},
     {"ended_boot_bytes", "ended_boot_bytes", "Far memory that donors keep for hosts' ended boots."},
 });
@@ -36,6 +38,9 @@ constexpr auto kHostMetrics = std::to_array<Metric>({
     {"cache_bytes", "host_cache_bytes", "Size of the local cache."},
     {"committed_bytes", "host_committed_bytes", "Far memory allocated."},
     {"single_copy_bytes", "host_single_copy_bytes", "Far memory without two live copies."},
+    {"three_copy_bytes", "host_three_copy_bytes", "Far memory that should have three copies."},
+    {"missing_third_bytes", "host_missing_third_bytes",
+     "Far memory that should have three live copies, and has fewer."},
     {"unchecked_bytes", "host_unchecked_bytes",
      "Far memory with a copy whose donor has yet to check its pages."},
     {"lost_bytes_total", "host_lost_bytes_total", "Far memory lost since the host booted."},

@@ -44,7 +44,9 @@ FleetTable table_of(const Survey& survey) {
   for (const Node& host : survey.hosts)
     of_hosts += host.status ? count_of(host, "committed_bytes") : bytes_kept_for(survey, host);
   const uint64_t copies = total_of(survey.donors, "committed_bytes") / kExtentBytes;
-  FleetTable table{.extents = std::max((copies + 1) / 2, of_hosts / kExtentBytes)};
+  const uint64_t thirds = total_of(survey.hosts, "three_copy_bytes") / kExtentBytes;
+  const uint64_t pairs = (copies - std::min(copies, thirds) + 1) / kLeastCopies;
+  FleetTable table{.extents = std::max(pairs, of_hosts / kExtentBytes), .thirds = thirds};
   for (const Node& donor : survey.donors) {
     if (!donor.status) {
       table.donors.push_back({.health = Health::gone});
@@ -59,7 +61,7 @@ FleetTable table_of(const Survey& survey) {
   return table;
 }
 
-// Donors' loads include third copies that are about to go, so the hosts' word is better if all give it.
+// Donors' loads include copies that are about to go, so the hosts' word is better if all give it.
 Room room_for_status(const Survey& survey) {
   FleetTable table = table_of(survey);
   if (silent_among(survey.hosts).empty())
@@ -81,6 +83,7 @@ FleetTable table_as_it_leaves(const Survey& survey, const Node& donor) {
 std::optional<FleetTable> part_within_reach(const Survey& survey, FleetTable table, const Node& host) {
   bool reaches_all = true;
   table.extents = count_of(host, "committed_bytes") / kExtentBytes;
+  table.thirds = count_of(host, "three_copy_bytes") / kExtentBytes;
   for (size_t index = 0; index < table.donors.size(); ++index) {
     FleetTable::Donor& donor = table.donors[index];
     if (!donor.stays()) continue;
@@ -105,16 +108,30 @@ std::string describe(const Survey& survey, const Shortage& shortage, std::string
                      member.status->at("failure_domain").get<std::string>(), size);
 }
 
-void object_to_lack_of_room(const Survey& survey, const Node& donor, std::vector<std::string>& objections) {
+// Why those donors could not hold the first so many copies of each extent.
+std::optional<std::string> lack_of_room(const Survey& survey, const Room& room, size_t copies,
+                                        std::string_view donors) {
+  const auto shortage = copies == kLeastCopies ? room.shortage() : room.shortage_of_thirds();
+  if (!shortage) return std::nullopt;
+  if (copies == kLeastCopies) return describe(survey, *shortage, donors);
+  if (shortage->what == Shortage::Of::domains)
+    return fmt::format("{} are in fewer than three failure domains, which runs with three copies need",
+                       donors);
+  return fmt::format("{} are {} short of room for third copies", donors,
+                     format_size(shortage->copies * kExtentBytes));
+}
+
+void object_to_lack_of_room(const Survey& survey, const Node& donor, size_t copies,
+                            std::vector<std::string>& objections) {
   const FleetTable table = table_as_it_leaves(survey, donor);
-  if (const auto shortage = Room(table).shortage())
-    return objections.push_back(describe(survey, *shortage, "the other donors that take pages"));
+  if (const auto lack = lack_of_room(survey, Room(table), copies, "the other donors that take pages"))
+    return objections.push_back(*lack);
   for (const Node& host : survey.hosts) {
     if (view_from(host, donor).value("copies", 0) == 0) continue;
     const auto part = part_within_reach(survey, table, host);
-    if (const auto shortage = part ? Room(*part).shortage() : std::nullopt)
-      objections.push_back(
-          describe(survey, *shortage, fmt::format("the other donors that {} reaches", host.name)));
+    const std::string donors = fmt::format("the other donors that {} reaches", host.name);
+    if (const auto lack = part ? lack_of_room(survey, Room(*part), copies, donors) : std::nullopt)
+      objections.push_back(*lack);
   }
 }
 
@@ -131,10 +148,13 @@ void object_to_spending_repair_room(const Survey& survey, const Node& donor,
   FleetTable rest = table_as_it_leaves(survey, donor);
   std::erase_if(rest.donors, std::not_fn(&FleetTable::Donor::stays));
   if (const uint64_t excess = Room(rest).excess(); excess != 0) {
+    const uint64_t over =
+        std::min(rest.extents,
+                 (excess * kLeastCopies * rest.extents + rest.copies_wanted() - 1) / rest.copies_wanted());
     objections.push_back(fmt::format(
         "the other donors could repair the loss of {} for only {} of the {} in use",
         rest.keeps_room_for_domain ? "a failure domain" : "one of them",
-        format_size((rest.extents - excess) * kExtentBytes), format_size(rest.extents * kExtentBytes)));
+        format_size((rest.extents - over) * kExtentBytes), format_size(rest.extents * kExtentBytes)));
   }
 }
 
@@ -154,11 +174,24 @@ std::vector<std::string> irreplaceable_donors(const Survey& survey) {
 
 Bearable bearable_loss(const Survey& survey) { return room_for_status(survey).bearable_loss(); }
 
+std::optional<std::string> why_no_third_copies(const Survey& survey) {
+  return lack_of_room(survey, room_for_status(survey), kMostCopies, "the donors that take pages");
+}
+
+std::vector<std::string> objections_for_third_copies(const Survey& survey, const Node& donor) {
+  std::vector<std::string> objections;
+  if (!donor.status) return objections;
+  object_to_lack_of_room(survey, donor, kMostCopies, objections);
+  if (const uint64_t missing = total_of(survey.hosts, "missing_third_bytes"); missing > 0)
+    objections.push_back(format_size(missing) + " still lacks its third copy");
+  return objections;
+}
+
 std::vector<std::string> objections_to_stopping(const Survey& survey, const Node& donor) {
   std::vector<std::string> objections;
   object_to_sole_copies(survey, donor, objections);
   object_to_ailing_partners(survey, donor, objections);
-  object_to_lack_of_room(survey, donor, objections);
+  object_to_lack_of_room(survey, donor, kLeastCopies, objections);
   if (objections.empty()) object_to_misplaced_room(survey, donor, objections);
   const uint64_t single = total_of(survey.hosts, "single_copy_bytes");
   if (single > 0 && donor.status) objections.push_back(format_size(single) + " is still being repaired");
@@ -169,7 +202,8 @@ std::vector<std::string> objections_to_stopping(const Survey& survey, const Node
 
 std::vector<std::string> objections_to_draining(const Survey& survey, const Node& donor) {
   std::vector<std::string> objections;
-  object_to_lack_of_room(survey, donor, objections);
+  for (size_t copies = kLeastCopies; copies <= kMostCopies && objections.empty(); ++copies)
+    object_to_lack_of_room(survey, donor, copies, objections);
   if (objections.empty()) object_to_spending_repair_room(survey, donor, objections);
   if (!objections.empty() && !survey.ended_boots.empty()) objections.push_back(hint_at_ended_boots(survey));
   return objections;

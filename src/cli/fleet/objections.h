@@ -10,6 +10,10 @@ namespace farfence::cli {
 // The donors after whose loss two failure domains would be left, but too little room for two copies.
 std::vector<std::string> irreplaceable_donors(const Survey& survey);
 Bearable bearable_loss(const Survey& survey);
+// Nothing if the donors could hold them all.
+std::optional<std::string> why_no_third_copies(const Survey& survey);
+// Why stopping `donor` now would leave runs with two of their three copies.
+std::vector<std::string> objections_for_third_copies(const Survey& survey, const Node& donor);
 // Why stopping `donor` now would make pages unavailable or block writes. Empty if it would not.
 std::vector<std::string> objections_to_stopping(const Survey& survey, const Node& donor);
 // Why the other donors cannot take over the copies of `donor`.

@@ -32,6 +32,7 @@ Json describe(const PartitionReport& report) {
              {"committed_bytes", report.committed_extents * kExtentBytes},
              {"written_bytes", report.written_pages * kPageBytes},
              {"single_copy_bytes", report.single_copy_extents * kExtentBytes},
+             {"missing_third_bytes", report.missing_third_extents * kExtentBytes},
              {"lost_bytes", report.lost_pages * kPageBytes}};
   entry.update(counters_in(report));
   return entry;
@@ -116,6 +117,9 @@ auto survey(std::span<const std::shared_ptr<ServedProcess>> processes, Cache& ca
 
 void add_to(PartitionReport& total, PartitionReport& report, bool donors_heard) {
   if (!donors_heard) report.single_copy_extents = report.committed_extents;  // None is known to have two.
+  if (!donors_heard) report.missing_third_extents = report.three_copy_extents;
+  total.three_copy_extents += report.three_copy_extents;
+  total.missing_third_extents += report.missing_third_extents;
   total.committed_extents += report.committed_extents;
   total.single_copy_extents += report.single_copy_extents;
   total.unchecked_extents += report.unchecked_extents;
@@ -227,6 +231,7 @@ Json Commands::status() const {
     const Run& run = *process->origin().run;
     Json& entry = status["partitions"].emplace_back(describe(report));
     entry["name"] = runs_.spec_of(run).name.view();
+    entry["copies"] = process->origin().replicas->record.copies();
     entry["donor_sets"] = report.extents_by_donors.size();
     entry["pid"] = process->pid();
     entry["library_release"] = process->origin().link.channel().ends.librarys_release.view();
@@ -242,6 +247,8 @@ Json Commands::status() const {
   }
   status["committed_bytes"] = total.committed_extents * kExtentBytes;
   status["single_copy_bytes"] = total.single_copy_extents * kExtentBytes;
+  status["three_copy_bytes"] = total.three_copy_extents * kExtentBytes;
+  status["missing_third_bytes"] = total.missing_third_extents * kExtentBytes;
   status["unchecked_bytes"] = total.unchecked_extents * kExtentBytes;
   status["lost_bytes"] = total.lost_pages * kPageBytes;
   const std::vector<DonorReport> donors = fleet_.report();

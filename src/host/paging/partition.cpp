@@ -432,10 +432,12 @@ PartitionReport Partition::report() {
                          .reads_blocked = loader_.blocked(),
                          .pages_in_doubt = repair_.in_doubt()};
   report.committed_extents = map.totals().committed;
+  report.three_copy_extents = map.wanted() > kLeastCopies ? map.totals().committed : 0;
   report.extents_by_donors = map.totals().by_donors;
   report.written_pages = context_.table.written_pages();
   const auto add_risks = [&](const ExtentTotals& totals) {
     report.single_copy_extents += totals.single_copy;
+    report.missing_third_extents += totals.missing_third;
     report.unchecked_extents += totals.unchecked;
     report.sourceless_extents += totals.sourceless;
     for (const auto& [donor, count] : totals.sole_copies) report.sole_copies[donor] += count;

@@ -18,6 +18,8 @@ struct PartitionReport {
   uint64_t committed_extents = 0;
   uint64_t written_pages = 0;  // That hold something now, here or on donors.
   uint64_t single_copy_extents = 0;
+  uint64_t three_copy_extents = 0;  // Committed, and to have three copies.
+  uint64_t missing_third_extents = 0;
   uint64_t unchecked_extents = 0;
   uint64_t sourceless_extents = 0;  // With no complete copy up.
   uint64_t lost_pages = 0;
