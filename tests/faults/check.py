@@ -38,6 +38,10 @@ def has_two_copies(status):
         host.get("unchecked_bytes") for host in status["hosts"])
 
 
+def has_all_copies(status):
+    return has_two_copies(status) and not any(host.get("missing_third_bytes") for host in status["hosts"])
+
+
 def read_lines(path):
     return [json.loads(line) for line in path.read_text().splitlines()] if path.exists() else []
 
@@ -47,7 +51,8 @@ class Verdict:
 
     `loss` admits SIGBUS and lost pages, `refusals` admits refused allocations that name their cause, and `full`
     admits forks that fail with ENOMEM too. Otherwise only room.py can excuse those. `scribbler` names programs that
-    write over their own channel, and so may lose their own pages. Nothing admits a wrong read.
+    write over their own channel, and so may lose their own pages. Nothing admits a wrong read, or SIGBUS in a
+    recorder with three copies.
     """
 
     def __init__(self, record, loss=False, refusals=False, full=False, scribbler=None):
@@ -96,7 +101,8 @@ class Verdict:
         statuses = set(history.only(events, Kind.reaped)["seen"]) - {0}
         self._require(not statuses, "progress", f"children of {who} ended with {statuses}")
         bus = history.only(events, Kind.bus)
-        self._require(self._loss or not len(bus), "no loss", f"{who} got SIGBUS {len(bus)} times: {bus[:3]}")
+        may_lose = self._loss and terms.get("copies", 2) == 2
+        self._require(may_lose or not len(bus), "no loss", f"{who} got SIGBUS {len(bus)} times: {bus[:3]}")
         self._check_refusals(who, events, terms)
         self._count(events)
 
@@ -167,7 +173,8 @@ class Verdict:
         lost = max(map(self._lost_by_others, samples), default=0)
         self._require(self._loss or not lost, "no loss", f"status showed {lost} bytes lost")
         hidden = [sample["time"] for sample in samples
-                  if sample["health"] == "ok" and (sample["lost_bytes"] or sample["single_copy_bytes"])]
+                  if sample["health"] == "ok"
+                  and (sample["lost_bytes"] or sample["single_copy_bytes"] or sample.get("missing_third_bytes"))]
         self._require(not hidden, "status", f"it said ok at {hidden[:3]}, with pages lost or short of a copy")
         overfull = {donor["name"] for sample in samples for donor in sample["donors"]
                     if donor["state"] != "down"  # Only while it shrinks has it set aside more than its capacity.
@@ -176,8 +183,9 @@ class Verdict:
 
         self._note_most("longest_single_copy_seconds",
                         spells([(sample["time"], not has_two_copies(sample)) for sample in samples]))
-        self._require(self.figures["longest_single_copy_seconds"] <= REPAIR_SECONDS, "repair", "it took too long")
-        self._require(not samples or has_two_copies(samples[-1]), "repair", "the record ends without it")
+        longest = max(spells([(sample["time"], not has_all_copies(sample)) for sample in samples]), default=0)
+        self._require(longest <= REPAIR_SECONDS, "repair", "it took too long")
+        self._require(not samples or has_all_copies(samples[-1]), "repair", "the record ends without it")
 
     def __str__(self):
         figures = [f"{name:30} {value:.6g}" for name, value in sorted(self.figures.items())]

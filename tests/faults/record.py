@@ -89,22 +89,22 @@ class Recorder:
     """
 
     def __init__(self, record, socket, name, seed, *, spawn=subprocess.Popen, plain=False, roles="rws", size=32 * MiB,
-                 piece=None, reserve=0, limit=0, commit_limit=0, run_class=None, wrapper=(), seals=False):
+                 piece=None, reserve=0, limit=0, commit_limit=0, run_class=None, wrapper=(), seals=False, copies=None):
         self.name, self.piece = name, piece or size
         self.dir = Path(record) / f"{name}-{seed}"
         self.dir.mkdir(parents=True)
         self._terms = {}
-        self.note_terms(killed=False)
+        self.note_terms(killed=False, copies=copies or 2)
         self._sampler = self._tracer = None
         self._spawn = spawn
         work = [f"{self.dir}/", roles, self.piece, size // self.piece, seed]
         if plain:
             terms = flags(socket=socket, name=name, reserve=reserve, limit=limit or None,
-                          commit_limit=commit_limit or None, **{"class": run_class})
+                          commit_limit=commit_limit or None, copies=copies, **{"class": run_class})
             argv = [FARFENCE, "run", *terms, "--", *wrapper, CLIENTS / "recorder_plain", *work]
         else:
             argv = [CLIENTS / "recorder_library", *work, socket, name, reserve, limit, commit_limit,
-                    [None, "latency", "batch"].index(run_class)]
+                    [None, "latency", "batch"].index(run_class), copies or 0]
             if seals or set("fpxvjke") & set(roles):  # These fork, or make memory calls of their own.
                 argv = [FARFENCE, "run", "--heap=local", f"--socket={socket}", "--", *argv]
         self.process = spawn(list(map(str, argv)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)

@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 import store
-from check import Verdict, has_two_copies
+from check import Verdict, has_all_copies, has_two_copies
 from local_cluster import FARFENCE, STARVED, Cluster, MiB, execute, farfence, flags, in_a_test, make_keys, wait_until
 from record import CLIENTS, PATIENCE, Recorder, Sampler, await_ok, sample_status
 from room import GRACE
@@ -322,15 +322,18 @@ class Rig(Cluster):
     def await_two_copies(self):
         return self.wait_for(has_two_copies)
 
+    def await_all_copies(self):
+        return self.wait_for(has_all_copies)
+
     def await_health(self):
-        """Waits until every host sees every running donor, and every page has two copies."""
+        """Waits until every host sees every running donor, and every page has all its copies."""
         def is_whole():
             if self.cli("status", check=False).returncode:
                 return False
             status = self.status()
             running = {name for name in self._daemons if name in self.donors}
             views = [self.entry(status, name).get("donors", []) for name in self._daemons if name in self.hosts]
-            return has_two_copies(status) and all(
+            return has_all_copies(status) and all(
                 running <= {donor["name"] for donor in view if donor["state"] != "down"} for view in views)
 
         wait_until(is_whole, PATIENCE, what="the fleet to be whole")
@@ -345,7 +348,7 @@ class Rig(Cluster):
         self._stop_sampling()
         self._leave_room()
         with open(self.record / "status.jsonl", "a") as samples:
-            print(json.dumps({**self.await_two_copies(), "time": time.monotonic()}), file=samples)
+            print(json.dumps({**self.await_all_copies(), "time": time.monotonic()}), file=samples)
         for recorder in self.running():
             recorder.finish()
         self.status()

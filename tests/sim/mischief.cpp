@@ -132,6 +132,7 @@ void Mischief::damage(DonorNode& donor) {
   const uint64_t choice = stage_.dice.below(5);
   if (choice == 0 && !donor.has_snapshot()) {
     donor.take_snapshot();
+    snapshot_needs_checks_[donor.plan().id] = world_.promises.damage_needs_checks;
     return later(stage_.draw(1ms, longest_), [this, &donor] { damage(donor); });
   }
 
@@ -142,6 +143,7 @@ void Mischief::damage(DonorNode& donor) {
                 whole ? "a donor restarts with old pages" : "a donor restarts with a torn copy of its store");
     restart_donor(donor);
     whole ? donor.roll_back() : donor.roll_back_some_bodies();
+    world_.promises.damage_needs_checks |= snapshot_needs_checks_[donor.plan().id];
   } else if (choice == 1 && donor.store() != nullptr) {
     stage_.note(donor.name(), "pages rot in a running donor");
     donor.corrupt_pages();
@@ -161,11 +163,11 @@ void Mischief::damage(DonorNode& donor) {
   world_.promises.check_everything();
 }
 
-void Mischief::destroy(DonorNode& donor, bool for_good) {
+void Mischief::destroy(DonorNode& donor, bool for_good, std::optional<Duration> absence) {
   mark_damaged(donor);
   if (for_good && can_do_without(donor)) dead_ = &donor;
   stage_.note(donor.name(), dead_ == &donor ? "a donor dies for good" : "a donor restarts empty");
-  restart_donor(donor);
+  restart_donor(donor, absence);
   donor.wipe();
   world_.promises.check_everything();
 }
@@ -182,8 +184,7 @@ void Mischief::review_damage() {
   if (promises.damaged.none() || stage_.now() < damage_hidden_until_ || !promises.hosts_claim_recovery())
     return;
   stage_.note("all", "hosts report two copies again");
-  promises.damaged.reset();
-  promises.damage_needs_checks = false;
+  promises.end_damage();
   promises.check_everything();
 }
 

@@ -20,7 +20,7 @@ class Mischief {
   // Kills or pauses its daemon, for long enough that donors may step in.
   void send_away(HostNode& host, Duration absence);
   // It comes back empty, unless this is for good and the fleet can do without it.
-  void destroy(DonorNode& donor, bool for_good);
+  void destroy(DonorNode& donor, bool for_good, std::optional<Duration> absence = {});
   // Leaves a donor answering heartbeats, and doing little else, for that long.
   DonorNode& hinder_one_donor(Duration duration);
   void kill_daemon(HostNode& host, std::optional<Duration> absence = {});
@@ -50,6 +50,7 @@ class Mischief {
   const Duration longest_;
   int under_way_ = 0;
   DonorNode* dead_ = nullptr;
+  Promises::DonorSet snapshot_needs_checks_;  // It may have rotten pages in it.
   Instant damage_hidden_until_{};
 };
 

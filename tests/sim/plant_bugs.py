@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-SEEDS = {1: 500, 1_000_000_001: 40}  # The first of each kind, and as many as CTest runs.
+SEEDS = {1: 500, 1_000_000_001: 40, 3_000_000_001: 200}  # The first of each kind, and as many as CTest runs.
 
 
 @dataclass(frozen=True)
@@ -70,7 +70,16 @@ BUGS = {
         Edit("src/donor/host_progress.h", "if (unsafe_extents == 0 ||", "if (true ||"),
     ],
     "donors offer their pages to one taker only": [
-        Edit("src/donor/rescuer.cpp", "if (in_vain || partners.empty()) taker", "if (partners.empty()) taker"),
+        Edit("src/donor/rescuer.cpp", "if (!in_vain && !none_to_fill) return", "if (!none_to_fill) return"),
+    ],
+    "a write goes on at two copies though a third place could be had": [
+        Edit("src/host/replicas/extent_map.cpp", "states()[extent].makes_do ?", "committed(extent) ?"),
+    ],
+    "donors keep two copies of every extent": [
+        Edit("src/donor/rescuer.cpp", "equal.size() >= wire::copies_wanted(own.ticket)", "equal.size() >= 2"),
+    ],
+    "a host that has two copies gives up a third that it cannot reach": [
+        Edit("src/host/replicas/extent_map.cpp", "(kept.size() == wanted() ||", "(true ||"),
     ],
     "a host frees every rescue that it finds": [
         Edit("src/host/fleet/host_copies.cpp", "found.copy >= 2 * wire::kFirstRescue",

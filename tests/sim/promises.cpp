@@ -87,12 +87,12 @@ std::map<Page, Promises::DonorSet> Promises::holders_of(const Process& process, 
   return holders;
 }
 
-bool Promises::in_two_domains(DonorSet donors) const {
+size_t Promises::domains_of(DonorSet donors) const {
   DonorSet domains;
   for (const DonorNode& donor : donors_) {
     if (donors[donor.plan().id]) domains.set(donor.plan().domain);
   }
-  return domains.count() >= 2;
+  return domains.count();
 }
 
 // ---- Two copies before a frame is reused, and from then on.
@@ -104,6 +104,7 @@ void Promises::check_stored(Process& process, PageRange pages, const NamedCopies
     require(process.record->versions[page] < host::kLostMark,
             "two copies: page {} of {} is given up while a donor holds it", page, process.name);
     const DonorSet holders = holders_among(copies, sealer, process, page);
+    check_third_copy(process, page, holders);
     if (damaged.count() > 1) {
       require(holders.any() || !one_loss_at_a_time, "last copy: no store has page {} of {}", page,
               process.name);
@@ -113,6 +114,27 @@ void Promises::check_stored(Process& process, PageRange pages, const NamedCopies
                                   process.name, holders.to_string(), damaged.to_string()));
     }
   }
+}
+
+// A page has three copies whenever its host says so, and only damage takes one away again.
+void Promises::check_third_copy(const Process& process, Page page, DonorSet holders) {
+  if (process.record->copies() == kLeastCopies) return;
+  wire::Version& claimed = stored_thrice_[{process.name, page}];
+  const Extent extent = extent_of(page);
+  if (process.map != nullptr && process.map->whole(extent) &&
+      !(damage_needs_checks && process.map->totals().unchecked != 0))
+    claimed = process.record->versions[page];
+  require(claimed != process.record->versions[page] || domains_of(holders | damaged) >= 3,
+          "three copies: page {} of {} is held by donors {}; damaged are {}", page, process.name,
+          holders.to_string(), damaged.to_string());
+}
+
+// Third copies may still be on their way, or lie unchecked on the donor that was damaged.
+void Promises::end_damage() {
+  damaged.reset();
+  damage_needs_checks &= std::ranges::any_of(
+      hosts_, [](const HostNode& host) { return host.daemon()->fleet.thirds().missing != 0; });
+  stored_thrice_.clear();
 }
 
 void Promises::check_page(Process& process, Page page) {
@@ -151,7 +173,7 @@ void Promises::after_daemon_step(const Service& service) {
     }
     std::set<wire::CopyId>& spares = spares_[{process.name, extent}];
     const size_t spares_before = spares.size();
-    if (!process.map->committed(extent) || process.map->safe(extent)) spares.clear();
+    if (!process.map->committed(extent) || process.map->whole(extent)) spares.clear();
     for (const host::Copy& spare : process.map->spares(extent)) spares.insert(spare.id());
     dropped_a_copy |= spares.size() < spares_before;
     if (dropped_a_copy) check_extent(process, extent);

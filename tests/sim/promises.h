@@ -34,11 +34,13 @@ class Promises {
 
   // For each page of the extent that rests on donors, those whose stores have it, in a copy of any name.
   [[nodiscard]] std::map<Page, DonorSet> holders_of(const Process& process, Extent extent) const;
-  [[nodiscard]] bool in_two_domains(DonorSet donors) const;
+  [[nodiscard]] size_t domains_of(DonorSet donors) const;
+  [[nodiscard]] bool in_two_domains(DonorSet donors) const { return domains_of(donors) >= 2; }
 
   // Whether every host has noticed the damage and reports two copies of everything.
   bool hosts_claim_recovery();
   bool hosts_claim_two_copies();
+  void end_damage();
 
   DonorSet damaged;
   // Only reading the pages can find it. An old, copied or empty store must not count even before that.
@@ -67,6 +69,7 @@ class Promises {
   [[nodiscard]] static DonorSet holders_among(const NamedCopies& copies, const PageSealer& sealer,
                                               const Process& process, Page page);
   void check_stored(Process& process, PageRange pages, const NamedCopies& copies);
+  void check_third_copy(const Process& process, Page page, DonorSet holders);
   void check_labels_are_right(const Process& process, Extent extent) const;
   void check_freed_frames(Process& process);
   void check_reservation(const Service& service, Watch& watch);
@@ -76,8 +79,10 @@ class Promises {
   const std::list<DonorNode>& donors_;
   const std::list<HostNode>& hosts_;
   std::map<std::pair<std::string, uint64_t>, Watch> watches_;  // By process and daemon.
-  // By process, since the extent was last safe. A new daemon has yet to find those of the last.
+  // By process, since the extent was last whole. A new daemon has yet to find those of the last.
   std::map<std::pair<std::string, Extent>, std::set<wire::CopyId>> spares_;
+  // By process: the version that each page had when its host last claimed three copies.
+  std::map<std::pair<std::string, Page>, wire::Version> stored_thrice_;
 };
 
 }  // namespace farfence::sim

@@ -1,5 +1,6 @@
 #include "sim/scenario.h"
 
+#include "sim/double_deaths.h"
 #include "sim/forgery.h"
 #include "sim/mischief.h"
 #include "sim/model/program.h"
@@ -23,6 +24,8 @@ class Scenario {
       Siege(world_, mischief_).run();
     } else if (world_.has_forger) {
       live_with_a_forger(world_, mischief_);
+    } else if (stage_.has_third_copies && world_.is_roomy && stage_.dice.chance(0.4)) {
+      lose_two_domains_at_once(world_, mischief_);
     } else if (world_.is_roomy && stage_.dice.chance(0.15)) {
       serve_through_one_failure();
     } else if (world_.is_roomy && stage_.dice.chance(0.15)) {
@@ -44,8 +47,11 @@ class Scenario {
       check_forgeries_are_mended(world_);
     }
     commit_again();
-    require(wait_until([&] { return copies_held() == 2 * extents_committed(); }),
-            "leak: donors hold {} copies of {} extents", copies_held(), extents_committed());
+    require(wait_until([&] { return !neglects_a_third_copy(world_); }), "repair: a third copy is not made:{}",
+            describe());
+    world_.promises.check_everything();
+    require(wait_until([&] { return copies_held() == copies_needed(); }),
+            "leak: donors hold {} copies, not {}", copies_held(), copies_needed());
     world_.for_each_process([](Process& process) { process.has_exited = true; });
     world_.stir(0);
     require(wait_until([&] { return copies_held() == 0; }), "leak: {} copies outlive their processes",
@@ -230,7 +236,11 @@ class Scenario {
     stage_.schedule.run_for(1s);  // A donor that was down is missed until its next heartbeat.
     world_.for_each_process([&](Process& process) {
       process.program->commit(0, kExtents, [&](channel::Refusal refusal) {
-        require(refusal == channel::Refusal::none || copies_held() > kLargestCapacity / 2,
+        require(refusal != channel::Refusal::none || process.committed.all() ||
+                    world_.living_domains() >= process.record->copies(),
+                "commitment: {} gets memory from too few domains", process.name);
+        require(refusal == channel::Refusal::none || world_.living_domains() < process.record->copies() ||
+                    copies_held() > kLargestCapacity / 2,
                 "progress: {} is refused ({}) though there is room", process.name, static_cast<int>(refusal));
       });
     });
@@ -258,10 +268,15 @@ class Scenario {
     return copies;
   }
 
-  [[nodiscard]] size_t extents_committed() const {
-    size_t extents = 0;
-    world_.for_each_process([&](const Process& process) { extents += process.committed.count(); });
-    return extents;
+  [[nodiscard]] size_t copies_needed() const {
+    size_t copies = 0;
+    world_.for_each_process([&](const Process& process) {
+      for (Extent extent = 0; extent < kExtents; ++extent) {
+        if (process.committed[extent])
+          copies += process.map->whole(extent) ? process.record->copies() : kLeastCopies;
+      }
+    });
+    return copies;
   }
 
   [[nodiscard]] std::string describe() const {

@@ -311,17 +311,20 @@ bool Siege::could_meet(const DonorNode& one, const DonorNode& other) const {
 }
 
 // A donor that keeps restarting has its pages, and shows them each time, so it need not be replaced.
-bool Siege::has_two_copies(DonorSet holders, DonorSet among) const {
-  return world_.promises.in_two_domains(holders & (among | restarting_));
+bool Siege::has_its_copies(const Process& process, DonorSet holders, DonorSet among) const {
+  return world_.promises.domains_of(holders & (among | restarting_)) >= process.record->copies();
 }
 
-bool Siege::could_be_copied(DonorSet holders, DonorSet among) const {
+bool Siege::could_be_copied(DonorSet sources, DonorSet holders, DonorSet among) const {
+  const auto adds_a_domain = [&](const DonorNode& taker) {
+    return world_.promises.domains_of((holders & among).set(taker.plan().id)) >
+           world_.promises.domains_of(holders & among);
+  };
   for (const DonorNode& source : world_.donors) {
-    if (!(holders & among)[source.plan().id]) continue;
+    if (!(sources & among)[source.plan().id]) continue;
     const DonorSet takers = donors_that([&](const DonorNode& taker) {
-      return among[taker.plan().id] && taker.plan().domain != source.plan().domain &&
-             !taker.store()->draining() && donor::room_for_rescues(*taker.store()) > 0 &&
-             could_meet(source, taker);
+      return among[taker.plan().id] && adds_a_domain(taker) && !taker.store()->draining() &&
+             donor::room_for_rescues(*taker.store()) > 0 && could_meet(source, taker);
     });
     if (takers.any()) return true;
   }
@@ -331,13 +334,13 @@ bool Siege::could_be_copied(DonorSet holders, DonorSet among) const {
 std::string Siege::neglected_by_all(const Process& process, Extent extent) const {
   const DonorSet well = donors_that([&](const DonorNode& donor) { return is_well(donor); });
   for (const auto& [page, holders] : world_.promises.holders_of(process, extent)) {
-    if (!has_two_copies(holders, well) && could_be_copied(holders, well))
+    if (!has_its_copies(process, holders, well) && could_be_copied(holders, holders, well))
       return fmt::format("page {} of {} stays with donors {}", page, process.name, holders.to_string());
   }
   return {};
 }
 
-// A host that works needs two copies within its own reach, if a donor there has the whole extent.
+// A host that works needs its copies within its own reach, if a donor there has the whole extent.
 std::string Siege::neglected_by_host(const Process& process, Extent extent) const {
   if (afflicted_.contains(process.host)) return {};
   const DonorSet reached = donors_that([&](const DonorNode& donor) {
@@ -346,10 +349,9 @@ std::string Siege::neglected_by_host(const Process& process, Extent extent) cons
   const auto pages = world_.promises.holders_of(process, extent);
   DonorSet whole = reached;
   for (const auto& [page, holders] : pages) whole &= holders;
-  if (!could_be_copied(whole, reached)) return {};
   for (const auto& [page, holders] : pages) {
-    if (!has_two_copies(holders, reached))
-      return fmt::format("its host reaches one copy of page {} of {}, which donors {} have", page,
+    if (!has_its_copies(process, holders, reached) && could_be_copied(whole, holders, reached))
+      return fmt::format("its host reaches too few copies of page {} of {}, which donors {} have", page,
                          process.name, holders.to_string());
   }
   return {};

@@ -4,7 +4,7 @@
 
 namespace farfence::sim {
 
-// Faults that last, pile up, and heal one by one. While they last, every page must get back to two copies if
+// Faults that last, pile up, and heal one by one. While they last, every page must get all its copies back if
 // a donor that has it can reach one with room. Only then is a store destroyed, so no page may ever be lost.
 class Siege {
  public:
@@ -41,9 +41,9 @@ class Siege {
   [[nodiscard]] bool is_well(const DonorNode& donor) const;
   [[nodiscard]] DonorSet donors_that(const std::function<bool(const DonorNode&)>& test) const;
   [[nodiscard]] bool could_meet(const DonorNode& one, const DonorNode& other) const;
-  [[nodiscard]] bool has_two_copies(DonorSet holders, DonorSet among) const;
-  [[nodiscard]] bool could_be_copied(DonorSet holders, DonorSet among) const;
-  // Each of these names a page that has one copy and could have two, or is empty.
+  [[nodiscard]] bool has_its_copies(const Process& process, DonorSet holders, DonorSet among) const;
+  [[nodiscard]] bool could_be_copied(DonorSet sources, DonorSet holders, DonorSet among) const;
+  // Each of these names a page that is short of copies and could have more, or is empty.
   [[nodiscard]] std::string neglected_by_all(const Process& process, Extent extent) const;
   [[nodiscard]] std::string neglected_by_host(const Process& process, Extent extent) const;
   [[nodiscard]] std::string neglected() const;

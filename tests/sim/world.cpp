@@ -6,12 +6,16 @@ namespace farfence::sim {
 
 World::World(uint64_t seed, Tally& tally)
     : stage(seed, tally),
-      is_besieged(seed >= kFirstSiege && seed < kFirstForgery),
-      has_forger(seed >= kFirstForgery),
+      is_besieged(seed % kFirstWithThree >= kFirstSiege && seed % kFirstWithThree < kFirstForgery),
+      has_forger(seed % kFirstWithThree >= kFirstForgery),
       is_tight(stage.dice.chance(0.25)) {
   stage.network.conditions.latency = stage.dice.chance(0.8) ? 5us : stage.draw(20us, 3ms);
-  const uint32_t donor_count = stage.between(3, is_besieged ? 7 : 5);
-  const uint32_t domains = stage.dice.chance(is_besieged ? 0.5 : 0.7) ? donor_count : stage.between(2, 3);
+  stage.has_third_copies = seed >= kFirstWithThree;
+  const uint32_t donor_count = stage.between(3, is_besieged || stage.has_third_copies ? 7 : 5);
+  const uint32_t domains =
+      stage.dice.chance(is_besieged ? 0.5 : 0.7)
+          ? donor_count
+          : std::min(donor_count, stage.between(2, 3) + uint32_t{stage.has_third_copies});
   is_roomy = !is_tight && domains >= 3 && stage.network.conditions.latency == 5us;
   for (NodeId id = 0; id < donor_count; ++id) add_donor(id, id % domains);
   stage.schedule.run_for(stage.draw(1ms, 100ms));
@@ -27,6 +31,12 @@ void World::add_donor(NodeId id, uint32_t domain) {
   donors.emplace_back(stage, plan, [this](const wire::Header& header, wire::Reader request) {
     promises.after_request(header, request);
   });
+}
+
+size_t World::living_domains() const {
+  Promises::DonorSet living;
+  for (const DonorNode& donor : donors) living[donor.plan().id] = donor.store() != nullptr;
+  return promises.domains_of(living);
 }
 
 void World::stir(uint32_t operations) {

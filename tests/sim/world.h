@@ -7,6 +7,8 @@ namespace farfence::sim {
 // Seeds from here on run a siege, on up to seven donors.
 inline constexpr uint64_t kFirstSiege = 1'000'000'000;
 inline constexpr uint64_t kFirstForgery = 2'000'000'000;  // From here on, a donor forges pages instead.
+// From here on those three kinds come again, with at least three domains, and most runs keep three copies.
+inline constexpr uint64_t kFirstWithThree = 3'000'000'000;
 
 // A small fleet drawn from a seed: three to five donors, and one or two hosts with a few processes each.
 struct World {
@@ -16,6 +18,8 @@ struct World {
   // Clears away processes that have exited, and gives the rest more to do.
   void stir(uint32_t operations);
   void for_each_process(const std::function<void(Process&)>& visit) const;
+
+  [[nodiscard]] size_t living_domains() const;
 
   Stage stage;
   bool is_besieged;

@@ -45,6 +45,7 @@ def test_the_sample_is_valid_and_checking_it_changes_nothing(tmp_path, daemon):
 @pytest.mark.parametrize("daemon, words, message", [
     ("host", "--cache=64G --unbacked --reservations=a=63.9G", "--reservations: cannot reserve"),
     ("host", "--reservations=a=0", "--reservations: 'a=0' reserves nothing"),
+    ("host", "--reservations=a=1M:4", "--reservations: 'a=1M:4' must end in :2 or :3"),
     ("host", "--cache=1M", "--cache: the cache must be at least"),
     ("host", "--cache=30T", "--cache: it needs"),
     ("host", "--state-dir=/etc/farfence-absent/state", "--state-dir: /etc is not on tmpfs"),

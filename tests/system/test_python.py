@@ -7,7 +7,7 @@ import numpy
 import pytest
 
 import farfence
-from local_cluster import BUILD, ROOT, execute
+from local_cluster import BUILD, FARFENCE, ROOT, execute
 
 
 @pytest.fixture
@@ -68,11 +68,22 @@ def test_refusals_name_their_cause(python, cluster):
     python(f"""
         pytest.raises(farfence.Error, farfence.attach, socket_path="{cluster.dir}/none").match("none")
         pytest.raises(ValueError, farfence.attach, reserve_bytes=-1)
+        pytest.raises(ValueError, farfence.attach, copies=1)
         pytest.raises(MemoryError, farfence.zeros, 16 << 30, "u1").match("capacity")
         pytest.raises(ValueError, farfence.zeros, (1 << 40, 1 << 40))
         pytest.raises(ValueError, farfence.zeros, (-1, -1))
         pytest.raises(TypeError, farfence.zeros, 5, object)
         assert farfence.zeros(5).sum() == 0
+    """)
+
+
+def test_an_array_can_have_three_copies(python, cluster):
+    python(f"""
+        import json, subprocess
+        farfence.attach(copies=3)
+        values = farfence.zeros(16 << 20, "u1")
+        status = json.loads(subprocess.check_output(["{FARFENCE}", "status", "--json", "--dir={cluster.dir}"]))
+        assert status["hosts"][0]["three_copy_bytes"] == 16 << 20
     """)
 
 

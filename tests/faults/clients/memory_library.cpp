@@ -6,13 +6,14 @@
 namespace farfence::faults {
 
 void attach(std::span<char*> words) {
-  FARFENCE_CHECK(words.size() == 6);
+  FARFENCE_CHECK(words.size() == 7);
   const farfence_options options{.socket_path = words[0],
                                  .name = words[1],
                                  .reserve_bytes = std::stoull(words[2]),
                                  .limit_bytes = std::stoull(words[3]),
                                  .commit_limit_bytes = std::stoull(words[4]),
-                                 .run_class = static_cast<farfence_class>(std::stoi(words[5]))};
+                                 .run_class = static_cast<farfence_class>(std::stoi(words[5])),
+                                 .copies = std::stoull(words[6])};
   if (farfence_attach(&options) == FARFENCE_OK) return;
   fmt::print(stderr, "recorder: {}\n", farfence_attach_failure());
   std::exit(1);

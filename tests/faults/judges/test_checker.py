@@ -14,6 +14,7 @@ FINISHED = (Kind.finished, 0, 0, 0)
 WROTE_TWICE = [(Kind.write, 5, 0, 1), (Kind.write, 6, 0, 2), (Kind.write, 5, 1, 3)]
 HEALTHY = {"health": "ok", "lost_bytes": 0, "single_copy_bytes": 0, "hosts": [{}], "donors": []}
 REPAIRING = {**HEALTHY, "health": "warn", "single_copy_bytes": 1}
+AT_TWO = {**HEALTHY, "health": "warn", "missing_third_bytes": 1, "hosts": [{"missing_third_bytes": 1}]}
 
 
 def reading(time, pages, frees):
@@ -21,11 +22,12 @@ def reading(time, pages, frees):
     return {"time": time, "resident_bytes": pages * PAGE, "reserved_bytes": 10 * PAGE, "frees": frees}
 
 
-def broken(record, then=(FINISHED,), child=None, resident=(), status=(), frees=False, evictions=(), **allowances):
+def broken(record, then=(FINISHED,), child=None, resident=(), status=(), frees=False, evictions=(), copies=2,
+           **allowances):
     """The promises that a record breaks. It starts with WROTE_TWICE."""
     folder = record / "recorder"
     folder.mkdir()
-    (folder / "terms.json").write_text(json.dumps({"reserved_bytes": 10 * PAGE}))
+    (folder / "terms.json").write_text(json.dumps({"reserved_bytes": 10 * PAGE, "copies": copies}))
     (folder / "evictions.jsonl").write_text("".join(f"{pages * PAGE}\n" for pages in evictions))
     for name, events in ("w0", [*WROTE_TWICE, *then]), ("w0.1", child):
         if events:
@@ -58,6 +60,11 @@ FORK_AND_WRITE = [(Kind.fork, 0, 0, 1), (Kind.write, 5, 3, 4), FINISHED]
     ({"then": FORK_AND_WRITE, "child": [read(5, 4), FINISHED]}, ["latest write"]),
     ({"then": FORK_AND_WRITE, "child": [read(5, 3)]}, ["progress"]),
     ({"then": [(Kind.bus, 5, 0, 0), FINISHED]}, ["no loss"]),
+    ({"then": [(Kind.bus, 5, 0, 0), FINISHED], "loss": True}, []),
+    ({"then": [(Kind.bus, 5, 0, 0), FINISHED], "loss": True, "copies": 3}, ["no loss"]),
+    ({"status": [(0, AT_TWO), (599, HEALTHY)]}, []),
+    ({"status": [(0, AT_TWO), (601, HEALTHY)]}, ["repair"]),
+    ({"status": [(0, {**AT_TWO, "health": "ok"}), (1, HEALTHY)]}, ["status"]),
     ({"then": [(Kind.allocate, 0, 1, 0), FINISHED]}, ["admission"]),
     ({"then": [(Kind.allocate, 0, 1, 0), FINISHED], "refusals": True}, []),
     ({"then": [(Kind.allocate, 0, 5, 0), FINISHED], "refusals": True}, ["admission"]),

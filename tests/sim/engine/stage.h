@@ -37,6 +37,7 @@ struct Stage {
 
   const size_t
       group_extents;  // In half the runs it is zero, and hosts scatter, as real ones do over so few donors.
+  bool has_third_copies = false;
   Dice dice;
   Tally& tally;
   Schedule schedule;

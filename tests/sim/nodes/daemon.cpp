@@ -66,6 +66,7 @@ bool Daemon::attach(Process& process) {
   auto* record = process.record_file.as<host::PartitionRecord>();
   record->key = std::bit_cast<Key>(std::array<uint64_t, 4>{stage.dice.next()});
   record->ticket = stage.dice.next() | 1;
+  record->extra_copies = process.run->copies_wanted() - kLeastCopies;
   resume(process, *run, false);
   return true;
 }

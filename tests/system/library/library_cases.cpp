@@ -33,6 +33,15 @@ TEST(Unattached, AFailedAttachNamesItsCauseAndMayBeTriedAgain) {
   EXPECT_EQ(statistics().reserved_bytes, kLimit);
 }
 
+TEST(Unattached, OptionsAreReadOnlyAsFarAsTheProgramKnowsThem) {
+  const std::array<farfence_options, 2> options{{{.copies = 4}, {.name = "unknown"}}};
+  EXPECT_EQ(farfence_attach(options.data()), FARFENCE_ERROR_INVALID);
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "2 or 3 copies", farfence_attach_failure());
+  EXPECT_EQ(farfence_attach_sized(options.data(), sizeof options), FARFENCE_ERROR_INVALID);
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "later release", farfence_attach_failure());
+  EXPECT_EQ((farfence_attach)(options.data()), FARFENCE_OK);
+}
+
 TEST(Unattached, TheCommitLimitHolds) {
   attach({.commit_limit_bytes = 16 * kMiB});
   void* address = nullptr;
