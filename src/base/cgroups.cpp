@@ -1,5 +1,6 @@
 #include "base/cgroups.h"
 
+#include <algorithm>
 #include <map>
 
 #include "base/proc_files.h"
@@ -80,6 +81,15 @@ std::vector<Cgroup> cgroups_of(const std::string& membership, std::string_view c
     paths.erase(own);
   }
   return cgroups;
+}
+
+bool is_out_of_sight(const std::string& membership, std::string_view controller, const fs::path& proc) {
+  const std::map<bool, fs::path> paths = paths_in(membership, controller);
+  if (paths.empty() ||
+      std::ranges::count(cgroups_of(membership, controller, proc), paths.contains(true), &Cgroup::is_v1) != 0)
+    return false;
+  return text_in(proc / "self/mountinfo").find(" - cgroup") != std::string::npos ||
+         paths != paths_in(cgroup_membership("self", proc), controller);
 }
 
 CpuQuota cpu_quota(const std::string& pid, const fs::path& proc) {

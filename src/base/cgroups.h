@@ -22,6 +22,11 @@ std::string cgroup_membership(const std::string& pid = "self", const std::filesy
 std::vector<Cgroup> cgroups_of(const std::string& membership, std::string_view controller,
                                const std::filesystem::path& proc = "/proc");
 
+// Whether its own is not among those, as it is not for a reader in another container. One that has no cgroups
+// mounted at all is trusted with its own.
+bool is_out_of_sight(const std::string& membership, std::string_view controller,
+                     const std::filesystem::path& proc = "/proc");
+
 struct CpuQuota {
   double cores = HUGE_VAL;
   std::filesystem::path cgroup;  // Empty if none has a quota.

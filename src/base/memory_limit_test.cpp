@@ -47,6 +47,19 @@ TEST_F(MemoryLimit, IsTheLeastOfEveryLevelOfVersion2) {
   EXPECT_EQ(limit(), 4000);
 }
 
+TEST_F(MemoryLimit, IsOutOfSightBeyondTheReadersNamespace) {
+  put("self/cgroup", "0::/\n");
+  EXPECT_FALSE(is_out_of_sight("0::/\n", "memory", top));
+  EXPECT_TRUE(is_out_of_sight("0::/inner\n", "memory", top));
+  put("self/mountinfo", mount("/", "v2", "cgroup2 cgroup2 rw"));
+  EXPECT_FALSE(is_out_of_sight("0::/inner\n", "memory", top));
+  EXPECT_FALSE(is_out_of_sight("", "memory", top));
+  EXPECT_TRUE(is_out_of_sight("0::/../other.scope\n", "memory", top));
+  EXPECT_TRUE(is_out_of_sight("4:memory:/one\n0::/\n", "memory", top));
+  put("self/mountinfo", mount("/../..", "v2", "cgroup2 cgroup2 rw"));
+  EXPECT_TRUE(is_out_of_sight("0::/\n", "memory", top));
+}
+
 TEST_F(MemoryLimit, IsFoundInAContainerOfVersion1) {
   put("self/cgroup", "5:cpu:/\n4:blkio,memory:/pods/one\n0::/\n");
   put("self/mountinfo", mount("/", "cpu", "cgroup cgroup rw,cpu") +

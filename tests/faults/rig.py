@@ -152,7 +152,7 @@ class Rig(Cluster):
     def daemon(self, name):
         return self._daemons[name]
 
-    def start_node(self, name, empty=False, own_session=False):
+    def start_node(self, name, empty=False, own_session=False, prefix=()):
         """Does not wait for it. With empty=True it starts as after a reboot.
 
         In the test's session it is loaded at nice 0 beside threads at -20, which can take seconds on full cores.
@@ -162,8 +162,8 @@ class Rig(Cluster):
         elif empty:
             shutil.rmtree(self._options[name]["state_dir"])
         with open(self.dir / f"{name}.log", "a") as log:
-            self._daemons[name] = self.spawn(self.command_of(name), own_session, stdin=subprocess.DEVNULL, stdout=log,
-                                             stderr=log)
+            self._daemons[name] = self.spawn([*prefix, *self.command_of(name)], own_session, stdin=subprocess.DEVNULL,
+                                             stdout=log, stderr=log)
 
     def revive(self, donor):
         """Starts it, and returns as soon as it listens. No host need have noticed."""

@@ -378,6 +378,19 @@ void check_refusals(const Survey& survey, Problems& problems) {
        "Add donors or end programs to make room, or raise the limit that is named."});
 }
 
+void check_cgroups(const Survey& survey, Problems& problems) {
+  std::vector<std::string> runs;
+  for (const Node& host : survey.hosts) {
+    for (const Json& run : list_of(host, "runs_in_hidden_cgroups"))
+      runs.push_back(fmt::format("{} on {}", run.get<std::string>(), host.name));
+  }
+  if (runs.empty()) return;
+  problems.push_back(
+      {"CGROUPS_HIDDEN", "warn", "the host daemon cannot see the memory limit of " + some_of(runs),
+       "Such a run gets little cache unless it has a --limit, and may be killed if that does not fit.",
+       "Give the daemon the machine's cgroup namespace and /sys/fs/cgroup."});
+}
+
 void check_reservations(const Survey& survey, Problems& problems) {
   std::vector<std::string> shortfalls;
   for (const Node& host : survey.hosts) {
@@ -412,6 +425,7 @@ Problems problems_in(const Survey& survey) {
   check_room(survey, problems);
   check_refusals(survey, problems);
   check_reservations(survey, problems);
+  check_cgroups(survey, problems);
   check_work(survey, problems);
   check_waits(survey, problems);
   check_names(survey, problems);

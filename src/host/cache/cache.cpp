@@ -73,6 +73,7 @@ class OpenRun final : public CacheRun {
       const Member& member = account->member();
       if (part && member.pid != *part) continue;
       ++holding.processes;
+      holding.in_hidden_cgroup |= run_.cgroups_of(member).is_guess;
       holding.held += std::max(member.notice.held.load(), member.shared());
       holding.inherited += account->pages_shared();
       holding.allowance += member.allowance;

@@ -87,6 +87,7 @@ class CacheRun {
     bool scanning = false;  // Its largest process is.
     bool latency = false;
     bool standing = false;
+    bool in_hidden_cgroup = false;
   };
   // One process, by its pid, or else the whole run.
   using Part = std::optional<int>;

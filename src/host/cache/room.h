@@ -17,6 +17,7 @@ struct Room {
   // What the cgroup was last seen to have free, beyond its reservations, less what was taken since. All its
   // runs share this, for pages that have no frame.
   std::shared_ptr<std::atomic<uint64_t>> unused;
+  bool is_guess = false;  // The daemon cannot see the cgroup.
 
   bool operator==(const Room&) const = default;
 
@@ -30,7 +31,7 @@ struct Room {
   }
   [[nodiscard]] Room within(const Room& other) const {
     return {std::min(now, other.now), std::min(at_most, other.at_most), std::min(loose, other.loose),
-            spare() <= other.spare() ? unused : other.unused};
+            spare() <= other.spare() ? unused : other.unused, is_guess || other.is_guess};
   }
 };
 

@@ -258,6 +258,11 @@ Json Commands::status() const {
   status.update(describe(waits_.longest_attaching(), clock_now()));
   status.update(describe(runs_.refusals(), clock_now()));
   status.update(describe(runs_.losses().read(), clock_now()));
+  status["runs_in_hidden_cgroups"] = Json::array();
+  for (const auto& run : runs_.all()) {
+    if (run->cache->holding().in_hidden_cgroup)
+      status["runs_in_hidden_cgroups"].push_back(runs_.spec_of(*run).name.view());
+  }
   status["short_reservations"] = describe(cache_.shortfalls());
 
   for (size_t index = 0; index < donors.size(); ++index) {

@@ -52,3 +52,16 @@ def test_headroom_that_the_cgroup_could_not_hold_is_refused(make_cgroup, rig):
     cgroup = make_cgroup(40)
     refused = execute([*rig.prefix(reserve="16M", headroom="24M"), "true"], check=False, preexec_fn=cgroup.enter)
     assert refused.returncode == 125 and "does not fit the program's cgroup" in refused.stderr
+
+
+def test_a_daemon_that_cannot_see_a_cgroup_does_not_take_it_for_unlimited(make_cgroup, make_rig):
+    cgroup, container, rig = make_cgroup(112), make_cgroup(2048), make_rig(cache="256M")
+    rig.kill("host0")
+    rig.start_node("host0", prefix=["sh", "-c", f'echo $$ > {container.path}/cgroup.procs; exec "$@"', "sh",
+                                    "unshare", "--cgroup"])
+    rig.await_health()
+    refused = execute([*rig.prefix(reserve="160M"), "true"], check=False, preexec_fn=cgroup.enter)
+    assert refused.returncode == 125 and "cgroup namespace" in refused.stderr
+    execute([*rig.prefix(reserve="8M", limit="16M"), "true"], preexec_fn=cgroup.enter)
+    assert ask(Tenant(rig, "job", cgroup=cgroup).process, "fill 160") == "0", "it was killed"
+    rig.await_problem("CGROUPS_HIDDEN")

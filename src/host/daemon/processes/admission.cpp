@@ -83,7 +83,7 @@ tl::expected<std::shared_ptr<Run>, Refused> Admission::open(RunRecord record) {
     if (record.has_standing && run->cache->holding().standing && runs_.spec_of(*run).name == record.spec.name)
       predecessor = run;
   }
-  return check_cgroups(record.founder.pid, own_bytes + (record.has_standing ? standing->bytes : 0),
+  return check_cgroups(record.founder.pid, record.spec, record.has_standing ? standing->bytes : 0,
                        predecessor.get())
       .and_then([&] { return runs_.open(record, left_to(record.owner, nullptr) - own_bytes); })
       .map_error(as(Refusal::reservation));
@@ -137,8 +137,8 @@ Result<> Admission::ask_for(Run& run, const channel::RunSpec& spec) {
   if (const uint64_t own = kept_bytes(spec, holding.standing);
       own > kept_bytes(runs_.spec_of(run), holding.standing)) {
     FARFENCE_TRY(check_user(run.record.owner, own, &run));
-    FARFENCE_TRY(check_cgroups(chief_process(run),
-                               own + (holding.standing ? holding.promised * kPageBytes : 0), &run));
+    FARFENCE_TRY(
+        check_cgroups(chief_process(run), spec, holding.standing ? holding.promised * kPageBytes : 0, &run));
   }
   return run.cache->change(spec, clock_now());
 }
@@ -193,7 +193,9 @@ Result<> Admission::check_user(uint32_t user, uint64_t reserve_bytes, const Run*
               self == nullptr ? "you have" : "the run's user has", format_size(left));
 }
 
-Result<> Admission::check_cgroups(int pid, uint64_t reserve_bytes, const Run* self) const {
+Result<> Admission::check_cgroups(int pid, const channel::RunSpec& spec, uint64_t standing_bytes,
+                                  const Run* self) const {
+  const uint64_t reserve_bytes = kept_bytes(spec, standing_bytes != 0) + standing_bytes;
   if (reserve_bytes == 0) return {};
   std::vector<PlacedReservation> others;
   for (const auto& run : runs_.all()) {
@@ -201,7 +203,7 @@ Result<> Admission::check_cgroups(int pid, uint64_t reserve_bytes, const Run* se
     const uint64_t frames = holding.reserved + holding.headroom;
     if (run.get() != self && frames != 0) others.push_back({chief_process(*run), frames});
   }
-  return check_fits_cgroups({pid, with_slack(frames_in(reserve_bytes))}, others);
+  return check_fits_cgroups({pid, with_slack(frames_in(reserve_bytes)), spec.limit_bytes != 0}, others);
 }
 
 // The one whose cgroups must hold the reservation: its owner, if it has one.

@@ -49,7 +49,8 @@ class Admission {
   // `self` is the run whose reservation the new one replaces, if any.
   [[nodiscard]] uint64_t left_to(uint32_t user, const Run* self) const;
   [[nodiscard]] Result<> check_user(uint32_t user, uint64_t reserve_bytes, const Run* self) const;
-  [[nodiscard]] Result<> check_cgroups(int pid, uint64_t reserve_bytes, const Run* self) const;
+  [[nodiscard]] Result<> check_cgroups(int pid, const channel::RunSpec& spec, uint64_t standing_bytes,
+                                       const Run* self) const;
   [[nodiscard]] int chief_process(const Run& run) const;
 
   Runs& runs_;

@@ -1,5 +1,7 @@
 #include "host/daemon/processes/memory_cgroups.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/cgroups.h"
 #include "base/units.h"
 #include "host/cache/ledger/plan.h"
@@ -11,6 +13,7 @@ constexpr Duration kSurveyEvery = 1s;
 // A cgroup is looked at again before it could have grown to its limit, but no more often than this.
 constexpr Duration kShortestLook = 50ms;
 constexpr double kFastestBytesPerSecond = 2e9;
+constexpr uint64_t kRoomOutOfSight = frames_in(64 << 20);
 
 // For files, and for local memory that grows between two looks.
 uint64_t margin_of(uint64_t limit_bytes) { return std::clamp<uint64_t>(limit_bytes / 8, 4 << 20, 1 << 30); }
@@ -25,7 +28,17 @@ uint64_t in_hand(const CacheRun::Holding& holding) {
   return std::max({holding.held, holding.allowance, kept_for(holding)});
 }
 
+// One bound stands for all the cgroups that are out of sight.
+bool is_hidden(const MemoryBound& bound) { return bound.path.empty(); }
+
+// Only what its user has stated is known to fit there.
+Room guess_room(const CacheRun::Holding& holding) {
+  return {.now = holding.limit != kUnlimited ? kUnlimited : kept_for(holding) + kRoomOutOfSight,
+          .is_guess = true};
+}
+
 std::vector<MemoryBound> limited_cgroups(const std::string& membership) {
+  if (is_out_of_sight(membership, "memory")) return {MemoryBound()};
   std::vector<MemoryBound> bounds = cgroup_memory_bounds(membership);
   std::erase_if(bounds, [](const MemoryBound& bound) { return bound.bytes() == UINT64_MAX; });
   return bounds;
@@ -85,6 +98,11 @@ Result<> check_fits_cgroups(PlacedReservation reservation, std::span<const Place
   if (bounds.empty()) return {};
   auto taken = frames_by_cgroup(others);
   for (const MemoryBound& bound : bounds) {
+    if (is_hidden(bound) && !reservation.has_limit) {
+      return fail(
+          "the host daemon cannot see whether the reservation fits the program's cgroup; give the daemon the "
+          "machine's cgroup namespace, or the run a --limit that fits");
+    }
     const uint64_t beside = taken[bound.path];
     if (beside + reservation.frames <= usable_frames(bound.bytes())) continue;
     return fail(
@@ -99,7 +117,7 @@ Result<> check_fits_cgroups(PlacedReservation reservation, std::span<const Place
 uint64_t spare_frames(PlacedReservation unfilled, std::span<const PlacedReservation> others) {
   auto taken = frames_by_cgroup(others);
   for (const MemoryBound& bound : limited_cgroups(membership_of(unfilled.pid))) {
-    if (taken[bound.path] + unfilled.frames > frames_left_under(bound)) return 0;
+    if (is_hidden(bound) || taken[bound.path] + unfilled.frames > frames_left_under(bound)) return 0;
   }
   return spare_host_frames();
 }
@@ -141,6 +159,12 @@ const std::vector<MemoryBound>& MemoryCgroups::limits_of(int pid) {
 }
 
 MemoryCgroups::Group& MemoryCgroups::group_of(const MemoryBound& bound) {
+  if (is_hidden(bound) && !std::exchange(has_warned_, true)) {
+    spdlog::warn(
+        "a program's memory cgroup is out of sight, so its run gets at most {} of cache unless it has a "
+        "--limit; give this daemon the machine's cgroup namespace and /sys/fs/cgroup",
+        format_size(kRoomOutOfSight * kPageBytes));
+  }
   return groups_.try_emplace(bound.path, Group{.bound = bound}).first->second;
 }
 
@@ -183,6 +207,12 @@ void MemoryCgroups::divide(Group& group, Instant now) {
     const auto& holding = holdings.emplace_back(run ? run->holding_of(occupant.part) : CacheRun::Holding());
     far += minus_or_zero(holding.held, holding.inherited);
     processes += holding.processes;
+  }
+  if (is_hidden(group.bound)) {
+    auto holding = holdings.begin();
+    for (auto& [occupant, own] : group.rooms) own = guess_room(*holding++);
+    group.due = now + kSurveyEvery;
+    return;
   }
   const uint64_t limit = group.bound.bytes();
   const uint64_t used = group.bound.unreclaimable_bytes();

@@ -62,12 +62,14 @@ class MemoryCgroups {
   Rooms confined_;
   std::set<int> arrivals_;  // Taken in since the last survey.
   Instant next_survey_;
+  bool has_warned_ = false;
 };
 
 // A reservation, with eviction's slack, and the process whose cgroups are charged for it.
 struct PlacedReservation {
   int pid = 0;
   uint64_t frames = 0;
+  bool has_limit = false;  // By which its user vouches for a cgroup that is out of sight.
 };
 
 // Fails if one of its cgroups could not hold it beside the others that are there.

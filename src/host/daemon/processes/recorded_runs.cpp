@@ -56,7 +56,9 @@ Result<> check_room_for_recorded_runs(const std::filesystem::path& state_dir, co
   for (const auto& run : reopened) {
     const CacheRun::Holding holding = run->cache->holding();
     if (!holding.standing) continue;
-    if (const Result<> fits = check_fits_cgroups({run->record.founder.pid, holding.reserved}, {}); !fits)
+    if (const Result<> fits =
+            check_fits_cgroups({run->record.founder.pid, holding.reserved, holding.limit != kUnlimited}, {});
+        !fits)
       return fail("'{}' is running, and {}", run->record.spec.name.view(), fits.error());
   }
   const std::vector<Shortfall> shortfalls = (*cache)->shortfalls();
