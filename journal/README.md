@@ -143,6 +143,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 
 | Entry | Decision |
 |---|---|
+| [live-settings](live-settings.md) | A change to a running host lasts until its setting is edited |
 | [operating](operating.md) | Commands ask every node themselves |
 | [operators-keys](operators-keys.md) | Only an operator's key changes the fleet |
 | [rolling-upgrades](rolling-upgrades.md) | The channel and the state grow by addition, and say what they need |

@@ -20,6 +20,7 @@ add_library(farfence_operator STATIC
   machine.cpp
   settings/config_file.cpp
   settings/daemon_settings.cpp
+  settings/live_changes.cpp
   settings/settings.cpp
   terminal.cpp)
 target_link_libraries(farfence_operator
@@ -38,6 +39,7 @@ add_executable(farfence_cli
   commands/maintenance.cpp
   commands/metrics.cpp
   commands/resize.cpp
+  commands/set_host.cpp
   commands/run.cpp
   commands/start_checks.cpp
   commands/status.cpp

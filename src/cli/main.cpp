@@ -14,25 +14,16 @@ namespace farfence::cli {
 namespace {
 
 std::vector<Command> all_commands() {
-  return {up_command(),
-          down_command(),
-          run_command(),
-          status_command(),
-          top_command(),
-          explain_command(),
-          set_command(),
-          drain_command(),
-          resize_command(),
-          ok_to_stop_command(),
-          at_risk_command(),
-          forget_command(),
-          free_ended_boots_command(),
-          doctor_command(),
-          metrics_command(),
-          host_command(),
-          donor_command(),
-          keygen_command(),
-          key_command(),
+  return {up_command(),         down_command(),
+          run_command(),        status_command(),
+          top_command(),        explain_command(),
+          set_command(),        set_host_command(),
+          drain_command(),      resize_command(),
+          ok_to_stop_command(), at_risk_command(),
+          forget_command(),     free_ended_boots_command(),
+          doctor_command(),     metrics_command(),
+          host_command(),       donor_command(),
+          keygen_command(),     key_command(),
           bench_command()};
 }
 

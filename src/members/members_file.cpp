@@ -1,13 +1,11 @@
 #include "members/members_file.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
 
-#include "base/fd.h"
+#include "base/durable_file.h"
 #include "base/thread_room.h"
 #include "base/time.h"
 
@@ -50,22 +48,8 @@ MembersFile::Fingerprints MembersFile::load() {
 }
 
 Result<> MembersFile::save(const Fingerprints& keys) const {
-  const std::string text =
-      admin::to_text({{"cluster_keys", keys}, {"members", members_.to_json()}}, 1) + "\n";
-  const std::string draft = path_.string() + ".new";
-  std::error_code ignored;  // The next step gives the cause.
-  fs::create_directories(path_.parent_path(), ignored);
-  const Fd directory(open(path_.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  unlink(draft.c_str());
-  const Fd file(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (file) errno = ENOSPC;  // What a short write means.
-  if (file && write(file.get(), text.data(), text.size()) == std::ssize(text) && fsync(file.get()) == 0 &&
-      rename(draft.c_str(), path_.c_str()) == 0 && fsync(directory.get()) == 0) {
-    return {};
-  }
-  const Result<> failure = fail_errno("cannot save {}", path_.string());
-  unlink(draft.c_str());
-  return failure;
+  return save_durably(path_,
+                      admin::to_text({{"cluster_keys", keys}, {"members", members_.to_json()}}, 1) + "\n");
 }
 
 void MembersFile::keep_saved(std::pair<uint64_t, Fingerprints> saved, const std::stop_token& stop) {

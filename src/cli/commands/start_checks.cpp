@@ -5,6 +5,9 @@
 #include "admin/operators.h"
 #include "base/directories.h"
 #include "cli/machine.h"
+#include "cli/settings/daemon_settings.h"
+#include "cli/settings/live_changes.h"
+#include "cli/terminal.h"
 #include "crypto/key_agreement.h"
 #include "host/daemon/arena/kernel_trial.h"
 #include "host/daemon/processes/later_features.h"
@@ -52,6 +55,42 @@ Result<> look_up_users(const Settings& settings, std::span<host::StandingReserva
   return {};
 }
 
+Result<host::CacheOptions> checked_cache(const Settings& settings) {
+  auto cache = cache_from(settings);
+  FARFENCE_TRY(cache);
+  FARFENCE_TRY(look_up_users(settings, cache->standing));
+  FARFENCE_TRY(check_backing(settings, "cache", cache->bytes));
+  return cache;
+}
+
+Result<host::Revision> revise(const Settings& configured, const host::CacheChange& change) {
+  auto live = LiveChanges::read(configured);
+  FARFENCE_TRY(live);
+  FARFENCE_TRY(live->add(change));
+  const auto cache = live->settings().and_then(checked_cache);
+  FARFENCE_TRY(cache);
+  return host::Revision{*cache, std::bind_front(&LiveChanges::save, *live)};
+}
+
+Result<> prepare_cache(const Settings& settings, host::HostOptions& options) {
+  auto live = LiveChanges::read(settings);
+  FARFENCE_TRY(live);
+  // The settings are the later word, and are sound by themselves.
+  if (const auto fits = live->settings().and_then(cache_from); !fits) {
+    complain(
+        fmt::format("dropping what `farfence set-host` changed, as it no longer fits: {}", fits.error()));
+    live->clear();
+  }
+  if (!live->empty())
+    complain(fmt::format("`farfence set-host` has overridden some settings: see {}", live->path().string()));
+  const auto cache = live->settings().and_then(checked_cache);
+  FARFENCE_TRY(cache);
+  if (!settings.flag("check-config")) std::ignore = live->save().map_error(complain);
+  options.cache = *cache;
+  options.revise = std::bind_front(revise, settings);
+  return {};
+}
+
 Result<> check_socket(const fs::path& path) {
   FARFENCE_TRY(writable_directory_for(fs::absolute(path).parent_path()));
   if (fs::exists(path) && !fs::is_socket(path)) return fail("{} exists, and is no socket", path.string());
@@ -64,8 +103,7 @@ bool is_read_only(const fs::path& path) { return access(path.c_str(), W_OK) != 0
 
 Result<> prepare_start(const Settings& settings, host::HostOptions& options) {
   FARFENCE_TRY(prepare_node(settings, options));
-  FARFENCE_TRY(look_up_users(settings, options.cache.standing));
-  FARFENCE_TRY(check_backing(settings, "cache", options.cache.bytes));
+  FARFENCE_TRY(prepare_cache(settings, options));
   FARFENCE_TRY(check_kernel());
   FARFENCE_TRY(check_userfaultfd().and_then(host::try_out_kernel));
   FARFENCE_TRY(of_option(settings, "socket", check_socket(options.socket_path)));

@@ -405,8 +405,8 @@ void check_reservations(const Survey& survey, Problems& problems) {
       {"RESERVATION_SHORT", "warn", "reservations not met: " + some_of(shortfalls),
        "The host was restarted with too little cache for all, or a program's memory cgroup is too small. "
        "Each gets the rest as soon as there is room.",
-       "End a reserved run, lower one with `farfence set`, raise the cgroup's limit, or restart the host "
-       "with more `cache`."});
+       "End a reserved run, lower one with `farfence set`, raise the cgroup's limit, or enlarge the cache "
+       "with `farfence set-host`."});
 }
 
 Problems problems_in(const Survey& survey) {

@@ -101,19 +101,6 @@ std::vector<host::StandingReservation> reservations_from(const Settings& setting
   return reservations;
 }
 
-// The cache itself is the judge, first of its size alone, so that the right option is blamed.
-Result<host::CacheOptions> cache_from(const Settings& settings) {
-  const auto bytes = required_size(settings, "cache", 0);
-  FARFENCE_TRY(bytes);
-  if (const auto bare = host::Cache::create({.bytes = *bytes}); !bare)
-    return settings.blame("cache", bare.error());
-  host::CacheOptions cache{*bytes, !settings.flag("no-fence"), reservations_from(settings),
-                           !settings.flag("no-damping")};
-  if (const auto whole = host::Cache::create(cache); !whole)
-    return settings.blame("reservations", whole.error());
-  return cache;
-}
-
 }  // namespace
 
 Seeds resolve_seeds(const Settings& settings, std::optional<Ip> called_from) {
@@ -185,6 +172,19 @@ Options donor_options() {
               "twin"},
          } +
          node_options();
+}
+
+// The cache itself is the judge, first of its size alone, so that the right option is blamed.
+Result<host::CacheOptions> cache_from(const Settings& settings) {
+  const auto bytes = required_size(settings, "cache", 0);
+  FARFENCE_TRY(bytes);
+  if (const auto bare = host::Cache::create({.bytes = *bytes}); !bare)
+    return settings.blame("cache", bare.error());
+  host::CacheOptions cache{*bytes, !settings.flag("no-fence"), reservations_from(settings),
+                           !settings.flag("no-damping")};
+  if (const auto whole = host::Cache::create(cache); !whole)
+    return settings.blame("reservations", whole.error());
+  return cache;
 }
 
 Result<host::HostOptions> host_from(const Settings& settings) {

@@ -25,6 +25,7 @@ std::filesystem::path beside_cluster_key(const Settings& settings, std::string_v
 
 // These touch neither the machine nor the key file, and leave the cluster key and the reservations' users
 // unset.
+Result<host::CacheOptions> cache_from(const Settings& settings);
 Result<host::HostOptions> host_from(const Settings& settings);
 Result<donor::DonorOptions> donor_from(const Settings& settings);
 

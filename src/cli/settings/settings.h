@@ -74,6 +74,7 @@ class Settings {
   Result<> add(const Option& option, std::string_view text, const std::string& origin);
   // Takes the values of every option that has none here.
   void fill_from(const Settings& other);
+  void erase(const std::string& name) { entries_.erase(name); }
   void fill_defaults(const Options& options);
 
   [[nodiscard]] bool has(std::string_view name) const { return entries_.contains(name); }

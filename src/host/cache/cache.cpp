@@ -211,6 +211,9 @@ class HostCache final : public Cache {
             {run.name, run.promised() * kPageBytes, without_slack(run.usable_reservation()) * kPageBytes});
       } else if (run.granted < run.owed) {
         found.push_back({run.name, run.owed * kPageBytes, run.granted * kPageBytes});
+      } else if (const uint64_t needed = run.promised() + run.stated_headroom;
+                 run.stated_headroom != 0 && !parts_.books.ledger.check_room(run, needed)) {
+        found.push_back({run.name, needed * kPageBytes, run.granted * kPageBytes});
       }
     }
     return found;

@@ -1,6 +1,7 @@
 #include "host/daemon/commands.h"
 
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -172,6 +173,7 @@ Json Commands::operator()(const Json& request) const {
   const auto command = request.at("command").get<std::string>();
   if (command == "status") return status();
   if (command == "at-risk") return at_risk(request.at("donors"));
+  if (command == "set-host") return set_host(request);
   if (command == "forget-unknown") {
     std::ignore = hear_from_donors();
     fleet_.copies.forget_unknown_donors();
@@ -215,7 +217,7 @@ Json Commands::status() const {
               {"release", kRelease},
               {"identity", net::identity_of(id_)},
               {"pid", getpid()},
-              {"cache_bytes", options_.cache.bytes},
+              {"cache_bytes", cache_.bytes()},
               {"link_bytes_per_second", static_cast<uint64_t>(caller_.gauge().rate())},
               {"marks_work", caller_.gauge().marks().marks_work()},
               {"repaired_bytes_total", fleet_.repairs.copies_repaired() * kExtentBytes},
@@ -309,6 +311,14 @@ Json Commands::at_risk(const std::set<std::string>& named) const {
                    {"bytes", extents * kExtentBytes}});
   }
   return {{"processes", std::move(hit)}};
+}
+
+Json Commands::set_host(const Json& request) const {
+  const CacheChange change{request.at("cache"), request.at("reserve"), request.at("unreserve")};
+  const Result<> changed = admission_.change_cache(cache_, [&] { return options_.revise(change); });
+  if (!changed) return admin::error(changed.error());
+  spdlog::info("an operator has changed the cache: {}", admin::to_text(request));
+  return Json::object();
 }
 
 Json Commands::set(Run& run, const Json& request) const {

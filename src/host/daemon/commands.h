@@ -34,6 +34,7 @@ class Commands {
   [[nodiscard]] admin::Json explain(const Run& run) const;
   [[nodiscard]] admin::Json at_risk(const std::set<std::string>& named) const;
   [[nodiscard]] admin::Json set(Run& run, const admin::Json& request) const;
+  [[nodiscard]] admin::Json set_host(const admin::Json& request) const;
   [[nodiscard]] bool hear_from_donors() const;
 
   const HostOptions& options_;

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "host/cache/cache.h"
+#include "host/daemon/cache_change.h"
 #include "net/caller.h"
 #include "net/resolver.h"
 
@@ -22,7 +22,8 @@ struct HostOptions {
   std::filesystem::path socket_path;
   std::filesystem::path identity_dir;  // Survives a reboot.
   std::filesystem::path state_dir;     // On tmpfs: survives the daemon, but not a reboot.
-  CacheOptions cache;
+  CacheOptions cache;                  // At the start.
+  Reviser revise;
   uint64_t link_bits_per_second = 0;  // A ceiling on the rate that is found, or none.
   net::LinkInjection injection;
   uint64_t process_commit_limit_bytes = uint64_t{128} << 30;

@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "host/cache/ledger/books.h"
 #include "host/daemon/processes/memory_cgroups.h"
+#include "host/daemon/processes/recorded_runs.h"
 
 namespace farfence::host {
 namespace {
@@ -110,10 +111,8 @@ Result<> Admission::change(Run& run, const Change& change) {
                 format_size(holding.promised * kPageBytes));
   }
   if (holding.standing && change.reserve_bytes) {
-    return fail(
-        "'{}' has its reservation from the host's `reservations`; change it there, and restart the "
-        "host daemon",
-        before.name.view());
+    return fail("'{}' has its reservation from the host's `reservations`; change it with `farfence set-host`",
+                before.name.view());
   }
   channel::RunSpec spec = before;
   spec.reserve_bytes = change.reserve_bytes.value_or(spec.reserve_bytes);
@@ -129,6 +128,34 @@ Result<> Admission::change(Run& run, const Change& change) {
     return in_hand;
   }
   return runs_.grant(run, spec);
+}
+
+// It is judged as a restart with those settings would be, and saved before anything changes.
+Result<> Admission::change_cache(Cache& cache, const std::function<Result<Revision>()>& revise) {
+  const std::lock_guard turn(revising_);
+  const Result<Revision> revision = revise();
+  FARFENCE_TRY(revision);
+  const CacheOptions& options = revision->cache;
+  if (!options.fence) return fail("a cache with `no-fence` cannot be changed");
+  const uint64_t growth = minus_or_zero(options.bytes, cache.bytes());
+  if (const uint64_t spare = spare_host_frames(); growth / kPageBytes > spare)
+    return fail("that is {} more, and the machine has {} free", format_size(growth),
+                format_size(spare * kPageBytes));
+
+  const std::lock_guard lock(judging_);
+  for (const auto& run : runs_.all()) {
+    const CacheRun::Holding holding = run->cache->holding();
+    const bool is_recorded = run->admitted && std::unique_lock(run->turn, std::try_to_lock).owns_lock();
+    if (!is_recorded && holding.promised + holding.headroom != 0)
+      return fail("'{}' is just getting a reservation; try again", runs_.spec_of(*run).name.view());
+  }
+  FARFENCE_TRY(check_room_for_recorded_runs(runs_.state_dir(), options));
+  FARFENCE_TRY(revision->save());
+  if (growth != 0) cache.resize(options.bytes);
+  runs_.configure(options.standing);
+  cache.resize(options.bytes);
+  controller_.ring();
+  return {};
 }
 
 Result<> Admission::ask_for(Run& run, const channel::RunSpec& spec) {

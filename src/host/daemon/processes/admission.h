@@ -3,6 +3,7 @@
 #pragma once
 
 #include "host/daemon/bell.h"
+#include "host/daemon/cache_change.h"
 #include "host/daemon/processes/processes.h"
 
 namespace farfence::host {
@@ -34,6 +35,8 @@ class Admission {
   };
   // On failure the run stays as it was.
   Result<> change(Run& run, const Change& change);
+  // So does the host.
+  Result<> change_cache(Cache& cache, const std::function<Result<Revision>()>& revise);
 
  private:
   using Verdict = tl::expected<void, Refused>;
@@ -57,6 +60,7 @@ class Admission {
   Processes& processes_;
   Bell& controller_;
   const uint64_t user_reserve_bytes_;
+  std::mutex revising_;
   std::mutex judging_;  // From a judgement until the cache counts what it allowed.
 };
 

@@ -155,6 +155,31 @@ void Runs::pass_on(const StandingReservation& standing) {
   rewrite(**heir);
 }
 
+void Runs::configure(std::vector<StandingReservation> standing) {
+  const std::lock_guard lock(mutex_);
+  for (const StandingReservation& old : std::exchange(standing_, std::move(standing))) {
+    if (standing_for(old.name) == nullptr) cache_.set_standing(old.name, 0);
+  }
+  for (const StandingReservation& one : standing_) {
+    const auto namesakes = oldest_first(one.name);
+    const auto holder = std::ranges::find_if(namesakes, has_standing);
+    if (holder != namesakes.end() && !one.allows((*holder)->record.owner)) cache_.set_standing(one.name, 0);
+    cache_.set_standing(one.name, one.bytes);
+    pass_on(one);
+  }
+  for (const auto& [token, entry] : runs_) {
+    const auto run = entry.run.lock();
+    if (!run) continue;
+    channel::RunSpec spec = run->record.spec;
+    if (run->record.has_standing && !has_standing(run)) {  // It falls back on its own, as after a restart.
+      if (spec.limit_bytes != 0) spec.reserve_bytes = std::min(spec.reserve_bytes, spec.limit_bytes);
+      std::ignore = run->cache->change(spec, clock_now());
+    }
+    apply(*run, spec);
+    rewrite(*run);
+  }
+}
+
 const StandingReservation* Runs::standing_for(std::string_view name) const {
   const auto standing = std::ranges::find(standing_, name, &StandingReservation::name);
   return standing == standing_.end() ? nullptr : &*standing;

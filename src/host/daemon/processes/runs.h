@@ -68,6 +68,9 @@ class Runs {
   // Removes the records of ended runs, and passes configured reservations on.
   void tend();
 
+  // Replaces the configured reservations. Only Admission calls this and the next two, under a lock of its
+  // own.
+  void configure(std::vector<StandingReservation> standing);
   [[nodiscard]] const StandingReservation* standing_for(std::string_view name) const;
   // Whether a new run of that name would get a configured reservation.
   [[nodiscard]] bool is_standing_free(std::string_view name) const;
@@ -78,6 +81,7 @@ class Runs {
   // A child of posix_spawn may attach only after the rest of its run has ended, with the terms that the run
   // began with. These are the ones that it ended with.
   [[nodiscard]] std::optional<channel::RunSpec> last_terms(const channel::RunToken& token);
+  [[nodiscard]] const std::filesystem::path& state_dir() const { return state_dir_; }
   [[nodiscard]] RefusalLog& refusals() { return refusals_; }
   [[nodiscard]] const Losses& losses() const { return losses_; }
 
@@ -102,7 +106,7 @@ class Runs {
   Cache& cache_;
   const std::filesystem::path state_dir_;
   const RunLimits limits_;
-  const std::vector<StandingReservation> standing_;
+  std::vector<StandingReservation> standing_;
   RefusalLog refusals_;
   Losses losses_;
   std::atomic<bool> restoring_ = true;

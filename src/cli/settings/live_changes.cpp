@@ -1,0 +1,91 @@
+#include "cli/settings/live_changes.h"
+
+#include <fstream>
+
+#include "admin/protocol.h"
+#include "base/durable_file.h"
+#include "cli/settings/daemon_settings.h"
+
+namespace farfence::cli {
+namespace {
+
+std::string key_of(const std::string& run) { return "reservation " + run; }
+
+std::map<std::string, std::string> reservations_in(const Settings& settings) {
+  std::map<std::string, std::string> by_key;
+  const std::vector<std::string> texts = settings.texts("reservations");
+  auto text = texts.begin();
+  for (const auto& written : settings.all<WrittenReservation>("reservations"))
+    by_key[key_of(written.name)] = *text++;
+  return by_key;
+}
+
+Result<> add_to(Settings& settings, std::string_view name, const std::string& text,
+                const std::string& origin) {
+  return settings.add(*find_option(host_options(), name), text, origin);
+}
+
+}  // namespace
+
+LiveChanges::LiveChanges(const Settings& configured)
+    : configured_(configured),
+      path_(std::filesystem::path(configured.get("identity-dir")) / "changes.json"),
+      texts_(reservations_in(configured)) {
+  texts_["cache"] = configured.texts("cache").back();
+}
+
+Result<LiveChanges> LiveChanges::read(const Settings& configured) {
+  LiveChanges live(configured);
+  if (std::error_code ignored; !std::filesystem::exists(live.path_, ignored)) return live;
+  try {
+    live.saved_ = admin::Json::parse(std::ifstream(live.path_)).get<Changes>();
+  } catch (const std::exception& error) {
+    return fail("cannot read {}: {}; remove it to go back to the configured cache", live.path_.string(),
+                error.what());
+  }
+  live.changes_ = live.saved_;
+  std::erase_if(live.changes_,
+                [&](const auto& change) { return change.second.first != live.texts_[change.first]; });
+  return live;
+}
+
+Result<> LiveChanges::add(const host::CacheChange& change) {
+  if (!change.cache.empty()) set("cache", change.cache);
+  for (const std::string& run : change.unreserve) {
+    const std::string key = key_of(run);
+    if ((changes_.contains(key) ? changes_[key].second : texts_[key]).empty())
+      return fail("there is no configured reservation named '{:.64}'", run);
+    set(key, "");
+  }
+  Settings given;
+  for (const std::string& text : change.reserve)
+    FARFENCE_TRY(add_to(given, "reservations", text, "--reserve"));
+  for (const auto& [key, text] : reservations_in(given)) set(key, text);
+  return {};
+}
+
+void LiveChanges::clear() { changes_.clear(); }
+
+void LiveChanges::set(const std::string& key, const std::string& text) {
+  changes_[key] = {texts_[key], text};
+  if (text == texts_[key]) changes_.erase(key);
+}
+
+Result<Settings> LiveChanges::settings() const {
+  Settings settings = configured_;
+  if (changes_.empty()) return settings;
+  settings.erase("cache");
+  settings.erase("reservations");
+  for (const auto& [key, written] : texts_) {
+    const std::string& text = changes_.contains(key) ? changes_.at(key).second : written;
+    const std::string name = key == "cache" ? key : "reservations";
+    FARFENCE_TRY(add_to(settings, name, text, changes_ == saved_ ? path_.string() + ": " + name : name));
+  }
+  return settings;
+}
+
+Result<> LiveChanges::save() const {
+  return changes_ == saved_ ? Result<>() : save_durably(path_, admin::to_text(changes_, 1) + "\n");
+}
+
+}  // namespace farfence::cli
