@@ -175,6 +175,9 @@ class StoreCommand {
     app.add_option("--local", store_.local_share, "The share of its memory that is reserved")
         ->check(CLI::Range(0.01, 2.0))
         ->capture_default_str();
+    app.add_option("--headroom", store_.headroom_share, "The share of its memory that a snapshot may take")
+        ->check(CLI::Range(0.0, 1.0))
+        ->capture_default_str();
     app.add_option("--rate", store_.rate, "Queries a second")
         ->check(CLI::Range(1.0, 1e9))
         ->capture_default_str();

@@ -155,13 +155,17 @@ class Twins {
     const Answered native =
         native_clients_.query(options_.rate, [&] { native_.store->save(kLongestNativeSave); });
     show_progress("snapshot in far memory");
+    const double headroom =
+        options_.headroom_share * static_cast<double>(resident_bytes_of(native_.store->pid()));
+    output_of(cluster_.command("set") +
+              Command{kPartition, fmt::format("--headroom={:.0f}K", headroom / 1024)});
     bool saved = false;
     const Answered far =
         far_clients_.query(options_.rate, [&] { saved = far_.store->save(options_.save_patience); });
     add({"snapshot", "query p99", Unit::seconds, p99(far), "alone", alone, at_most(3)});
     add({"snapshot", "native query p99", Unit::seconds, p99(native)});
     add({"snapshot", saved ? "time" : "time, left unfinished", Unit::seconds, to_seconds(far.duration),
-         "native", to_seconds(native.duration)});
+         "native", to_seconds(native.duration), saved ? std::optional(at_most(3)) : std::nullopt});
   }
 
   Pair in_turn(const char* phase, double rate) {

@@ -13,9 +13,10 @@ struct GraphStore {
   uint64_t bytes = 1536 * kMiB;
   bool mix = false;           // Values that are read and replaced, in place of the graph.
   double local_share = 0.25;  // Of the twin's resident memory.
+  double headroom_share = 1;  // Likewise, for a snapshot.
   double rate = 3000;
   unsigned rounds = 3;
-  Duration save_patience = 20s;
+  Duration save_patience = 60s;
   std::string
       scanner;  // A shell command, in place of the built-in scans. Its first output says that it scans.
   std::vector<std::string> phases{kGraphStorePhases.begin(), kGraphStorePhases.end()};
