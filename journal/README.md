@@ -70,7 +70,8 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [foreign-filters](foreign-filters.md) | Paging needs one call beyond systemd's usual list, and tries its calls at the start |
 | [unseen-calls](unseen-calls.md) | Every route to a discard is trapped or refused |
 | [sigsys](sigsys.md) | Calls that the filter cannot attribute |
-| [static-children](static-children.md) | The filter is inert for static programs, and how scripts will run |
+| [static-children](static-children.md) | The filter is inert for static programs |
+| [small-processes](small-processes.md) | A process attaches only once it needs far memory |
 | [handler-stand-ins](handler-stand-ins.md) | Each handler runs through a stand-in |
 | [own-signal-stacks](own-signal-stacks.md) | Our signals use only our own stacks |
 | [robust-mutexes](robust-mutexes.md) | How robust mutexes in far memory survive their owner |

@@ -93,24 +93,6 @@ What differs is that a program which would not have asked runs with the real ids
 The loader ignores `LD_PRELOAD` only if `exec` changes an id or gives a user other than root capabilities. So root's `su` and `mount` are paged like any program, and are no longer refused. Linux still takes the legacy
 layout from them. Such a child of a static program therefore does not know to look for a ring that its parent has passed on.
 
-## Scripts: the decision
+## Scripts
 
-This part is decided, and not yet built. A shell under a run is paged today. So an ordinary user's cannot start `sudo`, `unshare -U` fails for having two threads, and each small command pays for an attach.
-
-| Option | Verdict |
-|---|---|
-| Leave known launchers unpaged, by name | It mends `sudo` in a shell, but each `grep` still attaches, no list is complete, and a shell that grows escapes the fence |
-| Filter every process at its start, and attach late | As fast, but set-uid programs stay refused: Linux takes the legacy layout from them, and the filter may have set `no_new_privs` |
-| **Give a process its filter, thread and arena together, once it needs them** | Chosen |
-
-A process starts with the detours alone. It joins when its private memory passes a small bound, when it calls the library, or just before it makes a thread or sandboxes itself.
-Until then its `exec` only repairs the environment, and starts whatever Linux would. The daemon counts each run's unjoined processes, so that `top` shows their bound.
-
-The two designs fit because each process already guards its own code, by `filter_run` and `guard_loaded_code`, and only the moment of those calls moves. The legacy layout is then needed only below a process that has joined.
-
-Reading the code for it showed four things that the work must settle:
-
-- A ring that liburing made before the join is not restricted, and may have no descriptor. Such a process needs the guard that the library alone has, and not a refusal in the middle of its work.
-- The break may only move up. It must lie at the arena's addresses from the start, and its few pages be copied in at the join. Otherwise `malloc` falls back on `mmap`, and never trims.
-- `chroot`, a change of user and a lower `RLIMIT_AS` or `RLIMIT_NPROC` can each make a later join fail, so each must bring it forward.
-- Many tests use `sh`, `cat` or `sleep` as their paged process, and need another.
+All of this now applies only below a process that has attached. See [small-processes.md](small-processes.md).

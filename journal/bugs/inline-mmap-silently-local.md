@@ -7,6 +7,6 @@
 **Cause,** as read. The filter traps an `mmap` only if it is fixed inside the window. The loader makes such calls before any handler exists.
 
 **No fix has been built.** A filter could tell the loader only by its address, and under `ulimit -s unlimited` that lies below the executable's. A trap would also kill
-any program that maps inline with `SIGSYS` [really blocked](inline-call-blocked.md), which now runs rightly. The daemon could compare a process's anonymous memory with its partition, and warn.
+any program that maps inline with `SIGSYS` [really blocked](inline-call-blocked.md), which now runs rightly. `top` now shows such memory for each run, as the difference between its processes' anonymous memory and their partitions. Nothing bounds it.
 
 **Test,** expected to fail: `test_it_runs_as_in_linux[inline-16M]`, in `tests/programs/behaviour/test_demanding.py`.

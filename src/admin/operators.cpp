@@ -25,7 +25,7 @@ bool is_public_key(std::string_view word) {
 
 bool is_query(const Json& request) {
   const Json& command = request.at("command");
-  return command == "status" || command == "explain" || command == "at-risk";
+  return command == "status" || command == "explain" || command == "local-memory" || command == "at-risk";
 }
 
 std::string public_key_text(const CallerId& key) {

@@ -39,6 +39,8 @@ enum class Wait : uint8_t { by_class, spin, sleep };  // For a page. The latency
 
 // A secret that the processes of one run share. The first Hello that bears it opens the run.
 using RunToken = std::array<uint64_t, 2>;
+// In their environment, where the token follows in hexadecimal.
+inline constexpr std::string_view kRunVariable = "FARFENCE_RUN=";
 
 struct RunSpec {
   Name name;
@@ -56,7 +58,8 @@ struct RunSpec {
   uint64_t headroom_bytes = 0;          // For pins, locks and children, beyond what every run has.
   Name owner;                           // The program that is to own the reservation, if the user says.
   uint64_t compress = 0;                // Nonzero: its pages are compressed before they are sealed.
-  Spare<48> spare{};
+  uint64_t attaches_late = 0;           // Nonzero: a process attaches only once it needs far memory.
+  Spare<40> spare{};
 
   [[nodiscard]] size_t copies_wanted() const { return copies != 0 ? copies : kLeastCopies; }
   [[nodiscard]] bool is_latency_class() const {

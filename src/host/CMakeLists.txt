@@ -76,6 +76,7 @@ add_library(farfence_host STATIC
   daemon/door/door.cpp
   daemon/door/handshake.cpp
   daemon/host_daemon.cpp
+  daemon/local_memory.cpp
   daemon/pool_threads.cpp
   daemon/wait_watch.cpp
   daemon/processes/admission.cpp
@@ -89,6 +90,7 @@ add_library(farfence_host STATIC
   daemon/processes/processes_children.cpp
   daemon/processes/processes_restore.cpp
   daemon/processes/recorded_runs.cpp
+  daemon/processes/run_members.cpp
   daemon/processes/runs.cpp
   daemon/processes/served_process.cpp
   daemon/processes/unserved_arenas.cpp

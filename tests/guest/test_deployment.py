@@ -87,13 +87,13 @@ def test_a_program_in_a_container():
 def test_numactl_places_local_memory_but_not_far_memory():
     show = "x = b'1' * 2**24; print(open('/proc/self/numa_maps').read())"
     shell("taskset --all-tasks --pid --cpu-list 0 $(systemctl show --value --property MainPID farfence-host)")
-    maps = shell(f'numactl --membind 1 farfence run -- python3 -c "{show}"').stdout.splitlines()
+    maps = shell(f'numactl --membind 1 farfence run --attach at-once -- python3 -c "{show}"').stdout.splitlines()
     far = [line for line in maps if line.startswith("68")]
     assert sum(int(pages) for line in far for pages in re.findall(r" N0=(\d+)", line)) >= 4096
     assert any(" stack " in line and " N1=" in line for line in maps)
 
 
 def test_pythons_warning_at_fork_can_be_silenced():
-    fork = "farfence run -- python3 -c 'import os; os.fork() and os.wait()'"
+    fork = "farfence run --attach at-once -- python3 -c 'import os; os.fork() and os.wait()'"
     assert "is multi-threaded" in shell(f"PYTHONWARNINGS= {fork}").stderr
     assert shell(f"PYTHONWARNINGS='ignore:This process:DeprecationWarning' {fork}").stderr == ""

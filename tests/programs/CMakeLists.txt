@@ -71,6 +71,9 @@ add_dependencies(loaded_behaviour farfence)
 add_executable(staged_behaviour behaviour/staged_test.cpp behaviour/support/paged.cpp)
 target_link_libraries(staged_behaviour PRIVATE behaviour_support farfence GTest::gtest_main)
 
+add_executable(early_behaviour behaviour/early_test.cpp)
+target_link_libraries(early_behaviour PRIVATE behaviour_support GTest::gtest_main)
+
 add_executable(late_exec behaviour/late_exec.cpp behaviour/support/paged.cpp)
 target_link_libraries(late_exec PRIVATE behaviour_support GTest::gtest)
 

@@ -25,7 +25,7 @@ class Program:
     def __init__(self, socket, terms, kind, **options):
         self.output = tempfile.NamedTemporaryFile("w+")
         workload = flags(duration="24h", json=True, timeline=True, sleep=True, reread=True, **options)
-        self.process = subprocess.Popen([FARFENCE, "run", *flags(socket=socket, **terms), "--",
+        self.process = subprocess.Popen([FARFENCE, "run", *flags(socket=socket, attach="at-once", **terms), "--",
                                          FARFENCE, "bench", "workload", kind, *workload], stdout=self.output)
 
     def __enter__(self):

@@ -53,6 +53,8 @@ channel::RunSpec spec_from(const Invocation& call) {
     spec.heap = channel::Heap::local;
     const auto is_given = [&](const Option& option) { return settings.has(option.name); };
     if (std::ranges::none_of(term_options(), is_given)) spec.name = {};
+  } else {
+    spec.attaches_late = static_cast<uint8_t>(settings.get("attach") == "late");
   }
   return spec;
 }
@@ -97,6 +99,7 @@ Command run_command() {
       {"divide-reservation", Type::flag,
        "Its processes divide the reservation by need; otherwise one owns it"},
       choice_of("heap", "far|local", "With local, only what the program gets from libfarfence is far", "far"),
+      choice_of("attach", "late|at-once", "With late, a process is not paged while it is small", "late"),
       choice_of("wait", "spin|sleep", "How a thread waits for a page (default: the latency class spins)"),
   };
   return {"run", "Become a program whose memory is far", options + term_options() + socket_options(), run,

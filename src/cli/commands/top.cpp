@@ -24,6 +24,7 @@ const std::map<std::string, const char*> kSortKeys{
 
 struct Sample {
   std::map<std::pair<std::string, int>, Json> partitions;  // By host and pid.
+  std::vector<Node> hosts;
   std::vector<std::string> silent_hosts;
   Instant taken;
 };
@@ -31,7 +32,7 @@ struct Sample {
 Result<Sample> take_sample(Fleet& fleet, const Settings& settings) {
   const auto hosts = fleet.chosen_hosts(settings);
   FARFENCE_TRY(hosts);
-  Sample sample{.silent_hosts = silent_among(*hosts), .taken = clock_now()};
+  Sample sample{.hosts = *hosts, .silent_hosts = silent_among(*hosts), .taken = clock_now()};
   for (const Node& host : *hosts) {
     for (const Json& partition : list_of(host, "partitions")) {
       Json& entry = sample.partitions[{host.name, partition.at("pid")}] = partition;
@@ -77,12 +78,38 @@ std::vector<Json> rows_between(const Sample& before, const Sample& after, const 
   return rows;
 }
 
-void print_frame(std::vector<Json> rows, const Sample& sample, const std::string& order) {
-  constexpr size_t kLinesAround = 4;
+// The largest first.
+std::vector<Json> local_memory_of_runs(Fleet& fleet, const std::vector<Node>& hosts) {
+  std::vector<Json> runs;
+  for (auto host = hosts.begin();
+       const Result<Json>& reply : fleet.ask_all(hosts, {{"command", "local-memory"}})) {
+    for (const Json& run : reply ? reply->at("runs") : Json::array())
+      runs.emplace_back(run)["host"] = host->name;
+    ++host;
+  }
+  std::ranges::stable_sort(runs, std::greater(),
+                           [](const Json& run) { return run.value("local_bytes", 0.0); });
+  return runs;
+}
+
+void print_runs(const std::vector<Json>& runs) {
+  Table table({"HOST", "RUN", "PROCESSES", "UNPAGED", "LOCAL"}, 2);
+  for (const Json& run : runs) {
+    table.add({run.at("host"), run.at("name"), run.at("processes").dump(), run.at("unpaged_processes").dump(),
+               size_of(run, "local_bytes")});
+  }
+  table.print();
+}
+
+void print_frame(std::vector<Json> rows, std::vector<Json> runs, const Sample& sample,
+                 const std::string& order) {
+  constexpr size_t kLinesAround = 6;
   const size_t total = rows.size();
   if (const auto height = terminal_rows()) {
     fmt::print("\x1b[H\x1b[J");
-    rows.resize(std::min(total, *height - std::min(*height, kLinesAround)));
+    const size_t lines = *height - std::min(*height, kLinesAround);
+    runs.resize(std::min(runs.size(), std::max(lines / 4, lines - std::min(lines, total))));
+    rows.resize(std::min(total, lines - runs.size()));
   }
   say(fmt::format("{} partition(s), by {}{}", total, order,
                   sample.silent_hosts.empty() ? "" : "; no answer from " + some_of(sample.silent_hosts)));
@@ -106,6 +133,7 @@ void print_frame(std::vector<Json> rows, const Sample& sample, const std::string
                size_of(row, "lost_bytes")});
   }
   table.print();
+  print_runs(runs);
 }
 
 Result<int> top(const Invocation& call) {
@@ -121,10 +149,11 @@ Result<int> top(const Invocation& call) {
     auto after = take_sample(*fleet, settings);
     FARFENCE_TRY(after);
     std::vector<Json> rows = rows_between(*before, *after, kSortKeys.at(order));
+    std::vector<Json> runs = local_memory_of_runs(*fleet, after->hosts);
     if (settings.flag("json")) {
-      print_json({{"partitions", rows}, {"silent_hosts", after->silent_hosts}});
+      print_json({{"partitions", rows}, {"runs", runs}, {"silent_hosts", after->silent_hosts}});
     } else {
-      print_frame(std::move(rows), *after, order);
+      print_frame(std::move(rows), std::move(runs), *after, order);
     }
     before = std::move(after);
   }

@@ -219,16 +219,24 @@ Result<Json> Fleet::ask(const Node& node, const Json& request, Duration longest)
       .map_error([&](const std::string& cause) { return node.name + ": " + cause; });
 }
 
-std::vector<std::string> Fleet::tell_all(const std::vector<Node>& nodes, const Json& request) {
+std::vector<Result<Json>> Fleet::ask_all(const std::vector<Node>& nodes, const Json& request) {
   std::vector<Address> addresses;
   for (const Node& node : nodes) {
     if (node.status) addresses.push_back(node.address);
   }
-  const auto replies = client_.ask_all(addresses, request);
+  auto replies = client_.ask_all(addresses, request);
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (!nodes[index].status) replies.insert(replies.begin() + static_cast<long>(index), nodes[index].status);
+  }
+  return replies;
+}
+
+std::vector<std::string> Fleet::tell_all(const std::vector<Node>& nodes, const Json& request) {
+  const auto replies = ask_all(nodes, request);
   auto reply = replies.begin();
   std::vector<std::string> missed;
   for (const Node& node : nodes) {
-    const Result<Json>& outcome = node.status ? *reply++ : node.status;
+    const Result<Json>& outcome = *reply++;
     if (!outcome) missed.push_back(fmt::format("{} ({})", node.name, outcome.error()));
   }
   return missed;

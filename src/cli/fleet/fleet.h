@@ -35,6 +35,8 @@ class Fleet {
   // changes anything.
   [[nodiscard]] Result<> check_operator(const std::vector<Node>& nodes) const;
   Result<Json> ask(const Node& node, const Json& request, Duration longest = admin::Client::kLongestCommand);
+  // Asks those of `nodes` that answered, all at once. The replies are in their order.
+  std::vector<Result<Json>> ask_all(const std::vector<Node>& nodes, const Json& request);
   // Sends a command to those of `nodes` that answered. Returns the names of all that did not carry it out.
   std::vector<std::string> tell_all(const std::vector<Node>& nodes, const Json& request);
 

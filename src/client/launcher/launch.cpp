@@ -59,6 +59,7 @@ Result<> enter_run(const fs::path& socket_path, const channel::RunSpec& spec) {
   if (!lists_library(preloads, *library)) preloads += (preloads.empty() ? "" : ":") + *library;
   setenv("LD_PRELOAD", preloads.c_str(), 1);
   setenv("FARFENCE_RUN", encode_invitation(invitation).c_str() + kRunVariable.size(), 1);
+  if (spec.attaches_late != 0) return {};
   if (const MaybeFailure refused = filter_run()) return fail("{}", refused->reason.view());
   return {};
 }

@@ -17,15 +17,25 @@ bool is_writable(Usage usage) { return (usage.protection & PROT_WRITE) != 0 || u
 
 }  // namespace
 
+void Arena::place_around(uintptr_t base, PageRange local) {
+  chosen_base_ = base;
+  if (local.count != 0) regions_.assign(local, {Usage::Kind::foreign});
+}
+
 MaybeFailure Arena::claim_addresses(Past parents) {
   if (base_ != 0) return std::nullopt;
-  if (auto failure = parents.base != 0 ? take_place_of(parents) : take_random_place()) return failure;
+  if (auto failure = parents.base != 0 ? take_place_of(parents) : take_new_place()) return failure;
 
   // The kernel merges only pieces that share an anon_vma, and makes one at the first touch: so touch it
   // whole.
-  if (on_pages(SYS_mprotect, {0, 1}, kReadWrite) == 0) *reinterpret_cast<volatile char*>(base_) = 0;
-  on_pages(SYS_madvise, {0, 1}, MADV_DONTNEED);
-  on_pages(SYS_mprotect, {0, 1}, PROT_NONE);
+  for_each_own_range([&](PageRange pages) {
+    if (pages.count == 0) return;
+    const PageRange one{pages.first == 0 ? 0 : pages.end() - 1, 1};  // Which has no neighbour to merge with.
+    if (on_pages(SYS_mprotect, one, kReadWrite) == 0)
+      *reinterpret_cast<volatile char*>(address_of(one.first)) = 0;
+    on_pages(SYS_madvise, one, MADV_DONTNEED);
+    on_pages(SYS_mprotect, one, PROT_NONE);
+  });
   return std::nullopt;
 }
 
@@ -38,19 +48,26 @@ MaybeFailure Arena::take_place_of(Past parents) {
   return std::nullopt;
 }
 
-MaybeFailure Arena::take_random_place() {
-  uint32_t random = 0;
-  sys(SYS_getrandom, &random, sizeof random, 0);
-  constexpr uintptr_t kPlaces = (kWindowBytes - kWindowMarginBytes - kArenaBytes) / kExtentBytes;
-  const uintptr_t address = kWindowAddress + kWindowMarginBytes + (random % kPlaces * kExtentBytes);
-  const long result = sys_mmap(address, kArenaBytes, PROT_NONE, kAnonymous | MAP_FIXED_NOREPLACE);
+MaybeFailure Arena::take_new_place() {
+  const uintptr_t address = chosen_base_ != 0 ? chosen_base_ : random_arena_address();
+  long result = 0;
+  for_each_own_range([&](PageRange pages) {
+    result = std::min(result, sys_mmap(address + bytes_of(pages.first), bytes_of(pages.count), PROT_NONE,
+                                       kAnonymous | MAP_FIXED_NOREPLACE));
+  });
   if (result < 0) return kernel_failure("reserve 256 GiB of addresses (is `ulimit -v` set?)", result);
   base_ = address;
   return std::nullopt;
 }
 
 MaybeFailure Arena::serve_faults() {
-  return failure_if_negative("register far memory", enrol(base_, kArenaBytes, 0));
+  if (chosen_base_ == 0) return failure_if_negative("register far memory", enrol(base_, kArenaBytes, 0));
+  long result = 0;
+  regions_.for_each(kWholeArena, [&](const Region& region) {
+    if (region.usage.is_foreign()) return host_.evictor.channel().foreign.set(region.pages, true);
+    result = std::min(result, enrol(address_of(region.pages.first), bytes_of(region.pages.count), 0));
+  });
+  return failure_if_negative("register far memory", result);
 }
 
 farfence_error Arena::map(PageRange pages, int protection, Contents contents) {

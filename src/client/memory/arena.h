@@ -27,6 +27,9 @@ class Arena {
   };
   [[nodiscard]] Past past() const { return {base_, lowest_}; }
 
+  // For a process that has chosen the place already, and has local pages there. They stay.
+  void place_around(uintptr_t base, PageRange local);
+
   // These two come before and after the evictor's start. With a parent's past, the arena takes the same
   // place, and leaves inaccessible for good all that may have been in use.
   MaybeFailure claim_addresses(Past parents = {});
@@ -122,7 +125,7 @@ class Arena {
 
  private:
   void recount_locks() const;
-  MaybeFailure take_random_place();
+  MaybeFailure take_new_place();
   MaybeFailure take_place_of(Past parents);
   [[nodiscard]] bool kernel_would_open(PageRange pages) const;
   void poison(PageRange pages);
@@ -140,6 +143,7 @@ class Arena {
   void mark_writable(PageRange pages, bool writable);
 
   uintptr_t base_ = 0;
+  uintptr_t chosen_base_ = 0;
   Page lowest_ = kArenaPages;
   bool has_guards_ = false;               // Any free page may bear a guard mark.
   bool has_poison_ = false;               // Or poison that stands in for one.

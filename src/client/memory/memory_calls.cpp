@@ -8,12 +8,6 @@ namespace {
 
 constexpr int kAllAccess = kReadWrite | PROT_EXEC;
 
-bool can_be_far(int protection, int flags) {
-  constexpr int kLocalOnly = MAP_STACK | MAP_GROWSDOWN | MAP_HUGETLB | MAP_32BIT;
-  return (flags & MAP_TYPE) == MAP_PRIVATE && (flags & MAP_ANONYMOUS) != 0 && (flags & kLocalOnly) == 0 &&
-         !is_for_code(protection);
-}
-
 // To the processor a writable page is readable, but the kernel moves only one whose mapping says so.
 int with_implied_reading(int protection) {
   return (protection & PROT_WRITE) != 0 ? protection | PROT_READ : protection;

@@ -9,6 +9,12 @@ namespace farfence::client {
 // A page that is both writable and executable cannot be evicted once dirty, so compiled code stays local.
 constexpr bool is_for_code(int protection) { return (~protection & (PROT_WRITE | PROT_EXEC)) == 0; }
 
+constexpr bool can_be_far(int protection, int flags) {
+  constexpr int kLocalOnly = MAP_STACK | MAP_GROWSDOWN | MAP_HUGETLB | MAP_32BIT;
+  return (flags & MAP_TYPE) == MAP_PRIVATE && (flags & MAP_ANONYMOUS) != 0 && (flags & kLocalOnly) == 0 &&
+         !is_for_code(protection);
+}
+
 // Used under the host link's mutex.
 class MemoryCalls {
  public:

@@ -232,6 +232,21 @@ bool Sites::add(Site site) {
   return true;
 }
 
+LoadedCode LoadedCode::in_object(const dl_phdr_info& object, uintptr_t address) {
+  LoadedCode found;
+  for (const ElfW(Phdr) & segment : std::span(object.dlpi_phdr, object.dlpi_phnum)) {
+    const uintptr_t start = object.dlpi_addr + segment.p_vaddr;
+    if (segment.p_type == PT_GNU_EH_FRAME) found.origin = reinterpret_cast<uint8_t*>(start);
+    if (segment.p_type == PT_LOAD && address - start < segment.p_memsz)
+      found.code = {reinterpret_cast<uint8_t*>(start), segment.p_memsz};
+  }
+  if (found.code.empty()) return {};
+  const auto* header = reinterpret_cast<const UnwindingHeader*>(found.origin);
+  if (header != nullptr && header->encodings == UnwindingHeader::kUsualEncodings)
+    found.functions = {reinterpret_cast<const Function*>(header + 1), header->count};
+  return found;
+}
+
 LoadedCode LoadedCode::holding(uintptr_t address) {
   struct Search {
     uintptr_t address;
@@ -239,18 +254,8 @@ LoadedCode LoadedCode::holding(uintptr_t address) {
   } search{address, {}};
   const auto look_in_object = [](dl_phdr_info* object, size_t, void* state) {
     auto& [wanted, found] = *static_cast<Search*>(state);
-    found = {};
-    for (const ElfW(Phdr) & segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
-      const uintptr_t start = object->dlpi_addr + segment.p_vaddr;
-      if (segment.p_type == PT_GNU_EH_FRAME) found.origin = reinterpret_cast<uint8_t*>(start);
-      if (segment.p_type == PT_LOAD && wanted - start < segment.p_memsz)
-        found.code = {reinterpret_cast<uint8_t*>(start), segment.p_memsz};
-    }
-    if (found.code.empty()) return 0;
-    const auto* header = reinterpret_cast<const UnwindingHeader*>(found.origin);
-    if (header != nullptr && header->encodings == UnwindingHeader::kUsualEncodings)
-      found.functions = {reinterpret_cast<const Function*>(header + 1), header->count};
-    return 1;
+    found = in_object(*object, wanted);
+    return found.code.empty() ? 0 : 1;
   };
   dl_iterate_phdr(look_in_object, &search);
   return search.found;

@@ -12,6 +12,8 @@
 #include <cstdint>
 #include <span>
 
+struct dl_phdr_info;
+
 namespace farfence::client {
 
 using Code = std::span<uint8_t>;
@@ -45,6 +47,7 @@ class Sites {
 struct LoadedCode {
   // It has no functions if it has no table for unwinding, which tells where they start.
   static LoadedCode holding(uintptr_t address);
+  static LoadedCode in_object(const dl_phdr_info& object, uintptr_t address);
   static LoadedCode of_libc();
   static LoadedCode of_loader();
 

@@ -8,7 +8,7 @@
 
 namespace farfence::client {
 
-inline constexpr std::string_view kRunVariable = "FARFENCE_RUN=";
+using channel::kRunVariable;
 inline constexpr std::string_view kPreloadVariable = "LD_PRELOAD=";
 
 // With the variable's name.
@@ -18,7 +18,10 @@ using EncodedInvitation =
 EncodedInvitation encode_invitation(const Invitation& invitation);
 std::optional<Invitation> decode_invitation(std::string_view entry);
 
-// Whether a value of LD_PRELOAD names the library.
-bool lists_library(std::string_view preloads, std::string_view library);
+// The part of a value of LD_PRELOAD that names the library. Empty if none does.
+std::string_view find_library(std::string_view preloads, std::string_view library);
+inline bool lists_library(std::string_view preloads, std::string_view library) {
+  return !find_library(preloads, library).empty();
+}
 
 }  // namespace farfence::client

@@ -10,6 +10,7 @@
 #include "client/preload/code_layout.h"
 #include "client/preload/environment.h"
 #include "client/preload/executable.h"
+#include "client/traps/call_filter.h"
 
 namespace farfence::client {
 namespace {
@@ -69,12 +70,17 @@ struct Environment {
            preloads.size() + 2;
   }
 
-  const char** repair(void* room) const {
+  const char** repair(void* room, bool preloaded) const {
     auto** list = static_cast<const char**>(room);
     auto* preload_entry = reinterpret_cast<char*>(list + entries.size() + 3);
     char* end = std::ranges::copy(kPreloadVariable, preload_entry).out;
-    end = std::ranges::copy(preloads, end).out;
-    if (!lists_library(preloads, own_library)) {
+    const std::string_view listed = find_library(preloads, own_library);
+    if (preloaded || listed.empty()) {
+      end = std::ranges::copy(preloads, end).out;
+    } else {
+      end = std::copy(listed.end(), preloads.end(), std::copy(preloads.begin(), listed.begin(), end));
+    }
+    if (preloaded && listed.empty()) {
       if (!preloads.empty()) *end++ = ':';
       end = stpcpy(end, own_library);
     }
@@ -116,23 +122,29 @@ Prospect prospect_of(int directory, const char* path) {
   return prospect;
 }
 
+// Another loader would stop at this library, or complain of it. A static program hands it on to its children.
+bool may_preload(int directory, const char* path) {
+  return examine_at(directory, path).kind != Prospect::Kind::refused &&
+         sys(SYS_access, own_library, R_OK) == 0;
+}
+
 long refuse(const Message& reason) {
   complain_for_new_program({"refusing to run a program: ", reason.view()});
   report_refused_exec(*own_invitation, reason.view());  // That message may go to /dev/null.
   return -EPERM;
 }
 
-long exec_in_run(long number, Arguments arguments, size_t list_at) {
+long exec_in_run(long number, Arguments arguments, size_t list_at, bool preloaded) {
   uint64_t& list = arguments[list_at];
   const Environment environment(reinterpret_cast<const char* const*>(list));
-  if (environment.invited && lists_library(environment.preloads, own_library)) {
+  if (environment.invited && lists_library(environment.preloads, own_library) == preloaded) {
     return own_system_call(number, arguments);
   }
   const size_t bytes = environment.repair_bytes();
   const bool mapped = bytes > kMaxBytesOnStack;
   const long room = mapped ? map_local(bytes) : reinterpret_cast<long>(alloca(bytes));
   if (room < 0) return room;
-  list = reinterpret_cast<uint64_t>(environment.repair(reinterpret_cast<void*>(room)));
+  list = reinterpret_cast<uint64_t>(environment.repair(reinterpret_cast<void*>(room), preloaded));
   const long result = own_system_call(number, arguments);
   if (mapped) sys(SYS_munmap, room, bytes);
   return result;
@@ -157,7 +169,10 @@ bool is_exec_readable(const SystemCall& call) {
 long handle_exec(const SystemCall& call) {
   const size_t path_at = path_index_of(call);
   const int directory = call.number == SYS_execveat ? static_cast<int>(call.arguments[0]) : AT_FDCWD;
-  Prospect prospect = prospect_of(directory, reinterpret_cast<const char*>(call.arguments[path_at]));
+  const auto* path = reinterpret_cast<const char*>(call.arguments[path_at]);
+  if (!has_run_filter())
+    return exec_in_run(call.number, call.arguments, path_at + 2, may_preload(directory, path));
+  Prospect prospect = prospect_of(directory, path);
   if (prospect.kind == Prospect::Kind::refused) return refuse(prospect.reason);
   std::optional<LegacyLayoutForExec> layout;
   if (prospect.kind == Prospect::Kind::local) {
@@ -167,7 +182,7 @@ long handle_exec(const SystemCall& call) {
   }
   if (layout && do_ids_differ())
     complain_for_new_program({prospect.reason.view(), ", so its heap stays local"});
-  return exec_in_run(call.number, call.arguments, path_at + 2);
+  return exec_in_run(call.number, call.arguments, path_at + 2, /*preloaded=*/true);
 }
 
 }  // namespace farfence::client

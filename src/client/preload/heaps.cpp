@@ -90,6 +90,11 @@ void ProgramBreak::tell_kernel(Evictor& evictor, uintptr_t bottom) {
   evictor.set_layout(&layout_);
 }
 
+void ProgramBreak::start(Attachment& attachment, size_t early_bytes) {
+  offset_ = early_bytes;
+  tell_kernel(attachment.host.evictor, attachment.arena.address_of(kFirstPage));
+}
+
 long ProgramBreak::move(Attachment& attachment, uintptr_t address) {
   Arena& arena = attachment.arena;
   const uintptr_t bottom = arena.address_of(kFirstPage);

@@ -16,7 +16,9 @@ class ProgramBreak {
  public:
   static constexpr Page kFirstPage = kArenaPages / 32;  // See placement.h.
 
-  // brk. The first call comes before the program starts.
+  // Once the process has attached. The break has so many local bytes already.
+  void start(Attachment& attachment, size_t early_bytes);
+  // brk.
   long move(Attachment& attachment, uintptr_t address);
 
  private:

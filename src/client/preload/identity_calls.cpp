@@ -10,6 +10,8 @@
 namespace farfence::client {
 namespace {
 
+constinit CallWatcher before_change_of_user = nullptr;
+
 template <auto kReplacement>
 constinit decltype(kReplacement) next = nullptr;
 
@@ -32,9 +34,18 @@ int change_ids(Ids... ids) {
   return result;
 }
 
+template <auto kReplacement, typename... Ids>
+int change_user(Ids... ids) {
+  SystemCall call{.number = SYS_setresuid, .arguments = {UINT32_MAX, UINT32_MAX, UINT32_MAX}};
+  std::ranges::copy(std::array{ids...}, call.arguments.begin());
+  before_change_of_user(call);
+  return change_ids<kReplacement>(ids...);
+}
+
 }  // namespace
 
-void find_identity_functions() {
+void find_identity_functions(CallWatcher before) {
+  before_change_of_user = before;
   find_next<&setuid>("setuid");
   find_next<&seteuid>("seteuid");
   find_next<&setreuid>("setreuid");
@@ -55,19 +66,20 @@ long handle_identity_call(const SystemCall& call) {
 }  // namespace farfence::client
 
 using farfence::client::change_ids;
+using farfence::client::change_user;
 
 extern "C" {
 
-[[gnu::visibility("default")]] int setuid(uid_t user) noexcept { return change_ids<&setuid>(user); }
+[[gnu::visibility("default")]] int setuid(uid_t user) noexcept { return change_user<&setuid>(user); }
 
-[[gnu::visibility("default")]] int seteuid(uid_t user) noexcept { return change_ids<&seteuid>(user); }
+[[gnu::visibility("default")]] int seteuid(uid_t user) noexcept { return change_user<&seteuid>(user); }
 
 [[gnu::visibility("default")]] int setreuid(uid_t real, uid_t effective) noexcept {
-  return change_ids<&setreuid>(real, effective);
+  return change_user<&setreuid>(real, effective);
 }
 
 [[gnu::visibility("default")]] int setresuid(uid_t real, uid_t effective, uid_t saved) noexcept {
-  return change_ids<&setresuid>(real, effective, saved);
+  return change_user<&setresuid>(real, effective, saved);
 }
 
 [[gnu::visibility("default")]] int setgid(gid_t group) noexcept { return change_ids<&setgid>(group); }

@@ -5,8 +5,11 @@
 
 namespace farfence::client {
 
+using CallWatcher = void (*)(const SystemCall&);
+
 // Once. libc's functions that change every thread's ids are replaced by name, since they have no detour.
-void find_identity_functions();
+// `before` is shown each change of user, as a call of setresuid.
+void find_identity_functions(CallWatcher before);
 
 // For a system call that changes the ids or capabilities of one thread.
 long handle_identity_call(const SystemCall& call);

@@ -1,6 +1,7 @@
 // What `farfence run` adds to the library. It starts before any other code runs, and serves the program's own
-// forks and memory calls. Unless the heap is to stay local, it also attaches at once, and from then on new
-// private anonymous mappings and the program break are far. The program keeps its allocator.
+// forks and memory calls. Unless the heap is to stay local, it also attaches, at once or when the process
+// ceases to be small. From then on new private anonymous mappings and the program break are far. The program
+// keeps its allocator.
 #include <dlfcn.h>
 #include <malloc.h>
 #include <pty.h>
@@ -9,6 +10,7 @@
 #include <mutex>
 
 #include "client/preload/code_layout.h"
+#include "client/preload/early_memory.h"
 #include "client/preload/environment.h"
 #include "client/preload/exec.h"
 #include "client/preload/fork.h"
@@ -17,9 +19,11 @@
 #include "client/preload/nudges.h"
 #include "client/preload/placement.h"
 #include "client/preload/served_calls.h"
+#include "client/preload/small_process.h"
 #include "client/preload/zeroed_purges.h"
 #include "client/traps/call_filter.h"
 #include "client/traps/rings.h"
+#include "client/traps/spare_stacks.h"
 
 namespace farfence::client {
 namespace {
@@ -29,6 +33,8 @@ constexpr size_t kTopPadBytes = 1 << 20;
 constinit Attachment* own_attachment = nullptr;
 constinit Invitation runs_invitation;
 constinit bool heap_is_far = false;
+constinit bool is_small = false;
+constinit EarlyMemory early_memory;
 constinit ProgramBreak program_break;
 constinit ZeroedPurges zeroed_purges;
 constinit decltype(&malloc_trim) next_malloc_trim = nullptr;
@@ -40,11 +46,46 @@ bool grows_thread_heap(const Arena& arena, const SystemCall& call) {
   return arena.holds(last_byte) && call.arguments[2] == kReadWrite && is_for_libc_itself(call);
 }
 
+void make_heap_far(Attachment& attachment);
+
+// The caller's stack may be a coroutine's, or a signal's.
+void attach_now() {
+  alignas(16) static std::array<std::byte, 128 << 10> stack;
+  const std::lock_guard lock(farfence_process_6.attaching);
+  farfence_process_6.attaching.stay_killable();
+  auto work = [] {
+    if (!heap_is_far) make_heap_far(*own_attachment);  // A signal's handler may have come first.
+  };
+  run_on_stack(stack.end(), work);
+}
+
+// A child of vfork could attach only its parent's memory, and is about to exec.
+void attach_if_needed_for(const SystemCall& call) {
+  if (is_small &&
+      (must_attach_before(call) || (!is_from_loader(call) && early_memory.would_be_outgrown_by(call))) &&
+      own_attachment->is_own_process())
+    attach_now();
+}
+
+std::optional<long> serve_while_small(Attachment& attachment, SystemCall& call) {
+  if (is_from_loader(call)) {
+    const long address = own_system_call(call.number, call.arguments);
+    if (address < 0 || !may_make_unseen_calls(call, address)) return address;
+    attach_now();
+    return admit_new_code(call) ? address : -EPERM;
+  }
+  const std::optional<long> result = early_memory.serve(call);
+  return result ? result : handle_system_call(attachment, call);
+}
+
 std::optional<long> serve(Attachment& attachment, SystemCall& call) {
+  attach_if_needed_for(call);
+  if (is_small) return serve_while_small(attachment, call);
   if (!admit_new_code(call)) return -EPERM;
   if (is_from_loader(call)) return std::nullopt;
   if (!heap_is_far) return handle_system_call(attachment, call);
 
+  if (const std::optional<long> moved = early_memory.follow(attachment, call)) return moved;
   if (call.number == SYS_mmap) return place_mapping(attachment, call);
   if (call.number == SYS_brk) {
     const std::lock_guard lock(attachment.host.mutex);
@@ -74,11 +115,10 @@ std::optional<long> handle_preloaded_call(SystemCall& call) {
   __builtin_unreachable();
 }
 
-// A scheduler may start a job with a run's environment, and nothing else of the run.
 void ensure_filter() {
-  if (has_run_filter()) return;
-  MaybeFailure failure = check_no_ring_is_open();
+  MaybeFailure failure = has_run_filter() ? std::nullopt : check_no_ring_is_open();
   if (!failure) failure = filter_run();
+  if (!failure) failure = guard_loaded_code();
   if (failure) give_up(failure->reason.view());
 }
 
@@ -91,6 +131,7 @@ void attach_patiently(Attachment& attachment) {
     if (failure->error != FARFENCE_ERROR_UNREACHABLE) give_up(failure->reason.view());
     if (attempt == kSilentAttempts) complain({failure->reason.view(), "; waiting for it"});
     sys(SYS_nanosleep, &kPatience, nullptr);
+    farfence_process_6.attaching.admit_unhandled_signals();
   }
 }
 
@@ -102,19 +143,31 @@ void tune_malloc() {
   mallopt(M_TOP_PAD, kTopPadBytes);
 }
 
+// Under ProcessState::attaching.
 void make_heap_far(Attachment& attachment) {
+  is_small = false;
+  ensure_filter();
+  const auto early_pages = static_cast<uint32_t>(pages_for(early_memory.break_bytes()));
+  attachment.arena.place_around(early_memory.arena_address(), {ProgramBreak::kFirstPage, early_pages});
   attach_patiently(attachment);
   divide_arena(attachment);
   attachment.calls.place_new_mappings_far();
   heap_is_far = true;
-  const uintptr_t first_break = attachment.arena.address_of(ProgramBreak::kFirstPage);
-  brk(reinterpret_cast<void*>(first_break));  // libc remembers the break.
-  tune_malloc();
+  program_break.start(attachment, early_memory.break_bytes());
   offer_thread_for_nudges(attachment);
+}
+
+void start_heap() {
+  early_memory.choose_place();
+  is_small = true;
+  if (runs_invitation.hello.spec.attaches_late == 0 || may_make_unseen_calls()) attach_now();
+  brk(reinterpret_cast<void*>(early_memory.bottom_of_break()));  // libc remembers the break.
+  tune_malloc();
 }
 
 // A run that was given no terms has no name, and leaves them to each program.
 MaybeFailure attach_when_asked(const Invitation& programs) {
+  if (is_small) return make_heap_far(*own_attachment), std::nullopt;
   Invitation chosen = runs_invitation.hello.spec.name.view().empty() ? programs : runs_invitation;
   chosen.hello.spec.divide_reservation = runs_invitation.hello.spec.divide_reservation;
   chosen.hello.spec.owner = runs_invitation.hello.spec.owner;
@@ -139,14 +192,16 @@ MaybeFailure attach_when_asked(const Invitation& programs) {
   own_attachment = &make_attachment();
   own_attachment->host.notices.enable();
   if (auto failure = divert_calls(*own_attachment, handle_preloaded_call)) give_up(failure->reason.view());
-  ensure_filter();
-  if (auto failure = guard_loaded_code()) give_up(failure->reason.view());
   farfence_process_6.attach_in_run = attach_when_asked;
-  if (invitation->hello.spec.heap == channel::Heap::far) make_heap_far(*own_attachment);
+  if (invitation->hello.spec.heap == channel::Heap::far) {
+    start_heap();
+  } else {
+    ensure_filter();
+  }
   next_malloc_trim = reinterpret_cast<decltype(&malloc_trim)>(dlsym(RTLD_NEXT, "malloc_trim"));
   next_fork = reinterpret_cast<decltype(&fork)>(dlsym(RTLD_NEXT, "fork"));
   next_forkpty = reinterpret_cast<decltype(&forkpty)>(dlsym(RTLD_NEXT, "forkpty"));
-  find_identity_functions();
+  find_identity_functions(attach_if_needed_for);
 }
 
 template <typename Call>

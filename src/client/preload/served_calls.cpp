@@ -30,7 +30,8 @@ constexpr std::array kDivertedCalls{
     SYS_munlock,       SYS_munlockall,      SYS_mincore,        SYS_clone,
     SYS_exit,          SYS_rt_sigaction,    SYS_rt_sigprocmask, SYS_execve,
     SYS_execveat,      SYS_set_robust_list, SYS_unshare,        SYS_close_range,
-    SYS_brk,           SYS_capset};
+    SYS_brk,           SYS_capset,          SYS_clone3,         SYS_mlockall,
+    SYS_chroot,        SYS_pivot_root};
 
 bool may_touch_arena(const Arena& arena, uintptr_t address, size_t bytes) {
   return address < arena.address_of(kArenaPages) &&
@@ -208,6 +209,8 @@ std::optional<long> handle_system_call(Attachment& attachment, SystemCall& call)
       [[fallthrough]];
     case SYS_fork:
       return handle_fork(attachment, call);
+    case SYS_clone3:
+      return -ENOSYS;  // As the filter would have it. Callers fall back on clone.
     case SYS_execve:
     case SYS_execveat: {
       if (!is_exec_readable(call)) return -EFAULT;

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/release.h"
+#include "host/daemon/local_memory.h"
 #include "net/address.h"
 
 namespace farfence::host {
@@ -174,6 +175,7 @@ Json Commands::operator()(const Json& request) const {
   if (command == "status") return status();
   if (command == "at-risk") return at_risk(request.at("donors"));
   if (command == "set-host") return set_host(request);
+  if (command == "local-memory") return describe_local_memory(runs_, processes_);
   if (command == "forget-unknown") {
     std::ignore = hear_from_donors();
     fleet_.copies.forget_unknown_donors();

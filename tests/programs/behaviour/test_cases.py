@@ -27,8 +27,8 @@ KNOWN_BUGS = {
 }
 
 
-def list_cases(pattern="*"):
-    listing = execute([PROGRAM, "--gtest_list_tests", f"--gtest_filter={pattern}"]).stdout
+def list_cases(pattern="*", program=PROGRAM):
+    listing = execute([program, "--gtest_list_tests", f"--gtest_filter={pattern}"]).stdout
     suites = re.findall(r"^(\w+\.)\n((?:  .*\n)+)", listing, re.MULTILINE)
     return [suite + line.split()[0] for suite, lines in suites for line in lines.splitlines()]
 

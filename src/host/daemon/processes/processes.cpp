@@ -2,6 +2,7 @@
 
 #include "base/scheduling.h"
 #include "base/thread_room.h"
+#include "host/daemon/processes/run_members.h"
 
 namespace farfence::host {
 
@@ -132,8 +133,14 @@ void Processes::on_ended(int pidfd) {
     ended_counts_.add(name, run, last, clock_now());
   }
   const Watched ended = std::move(watched_.extract(pidfd).mapped());
+  const bool was_last_holder =
+      std::ranges::none_of(watched_, [&](const auto& other) { return other.second.run == ended.run; });
   lock.unlock();
   if (ended.process) return end(*ended.process);
+  if (was_last_holder && runs_.spec_of(*ended.run).attaches_late != 0) {
+    for (const int small : processes_bearing(ended.run->record.token))
+      std::ignore = hold_run(small, ended.run);
+  }
   runs_.remove_holder(*ended.run, ended.holder);
 }
 

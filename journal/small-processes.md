@@ -1,0 +1,43 @@
+# A process attaches only once it needs far memory
+
+## The problem
+
+Every process of a run got the filter, a thread and an arena at its start. So a script could not start a set-uid program, `unshare -U` failed for having two threads, `ulimit -v` and `chroot` stopped
+all that followed, and each small command paid for an attach and each `fork` for a snapshot.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Leave known launchers unpaged, by name | Judged by reading. It mends `sudo` in a shell, but each `grep` still attaches, no list is complete, and a shell that grows escapes the fence |
+| Filter every process at its start, and attach late | Judged by reading. Set-uid programs stay refused: Linux takes the legacy layout from them, and the filter may have set `no_new_privs` |
+| **Give a process its filter, thread and arena together, once it needs them** | Chosen |
+
+A list of names survives in one place. A change of root or user can hide the daemon's socket, so a service must attach before it. `su` and `chroot` make the same calls and then only exec,
+and nothing else tells the two apart. An unlisted launcher is merely paged, as before.
+
+## What a small process may do
+
+Without a filter, only calls through libc are seen. A ring that liburing made inline could not be restricted afterwards.
+
+| Option | Verdict |
+|---|---|
+| Give such a process the guard that the library alone has | That guard kills, slows every discard, and knows no `fork` |
+| Look for rings when it attaches | A program would end in the middle of its work. It stays as a backstop, for inherited rings |
+| **Attach before any code with a `syscall` instruction can run** | Chosen. It also covers inline threads, filters and signal masks |
+
+The search is the one that [guards low code](static-children.md). It errs towards attaching: `curl`, `ssh` and Python with `hashlib` attach for what it finds in their libraries.
+`sh`, `bash`, `make`, `perl`, `awk`, `git`, `tar`, `su`, `mount` and Python with `subprocess`, `json`, `argparse` and `logging` stay small. `SIGSYS` needs no rule, since its handler and its seeming mask are there from the start.
+
+## Its memory
+
+The plan was to copy the early pages into far memory. That would lose a read into a pinned page, need each mapping's locks and advice, and kill a program whose donors are full
+where it should get `ENOMEM`. So they stay where they are. The break lies at its far addresses from the start, and its early pages are *foreign* there.
+Only `mremap` could make an early mapping large, so one that grows is copied to a far one. One that has been protected, locked or advised grows locally, and shows in `top`.
+
+With a plain bound of 8 MiB, every `sort` in a pipeline attached, for a buffer that it hardly touches. So a last step may go to 20 MiB.
+
+## Counting small processes
+
+A message to the daemon from each would cost every command, and miss static programs. So the daemon reads `/proc`, and only when `top` asks or a run's last known process has ended.
+If that happens while no daemon runs, the next process to attach opens the run again.

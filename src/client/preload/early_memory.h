@@ -1,0 +1,55 @@
+// The private memory that a small process gets before it attaches. It is local, and stays so until it is
+// freed. Nothing is copied when the process attaches, so pins, locks and protections all hold.
+//
+// The break may only move up, so it lies at its far addresses from the start, and is foreign there later.
+#pragma once
+
+#include "client/attachment.h"
+#include "client/os/libc_detours.h"
+
+namespace farfence::client {
+
+class EarlyMemory {
+ public:
+  // A process that has this much gets no more. A shell has 1 MiB, and a Python script that starts programs 5.
+  static constexpr size_t kEnoughBytes = 8 << 20;
+  // Its last step may take it this far. `sort` asks for 17 MiB to read a pipe, however little comes.
+  static constexpr size_t kMostBytes = 20 << 20;
+
+  // ---- Until the process attaches, while it has one thread.
+
+  void choose_place() { arena_address_ = random_arena_address(); }
+  [[nodiscard]] uintptr_t arena_address() const { return arena_address_; }
+  [[nodiscard]] uintptr_t bottom_of_break() const;
+  [[nodiscard]] size_t break_bytes() const { return break_bytes_; }
+
+  [[nodiscard]] bool would_be_outgrown_by(const SystemCall& call) const;
+  // Returns nothing unless the call gets more such memory.
+  std::optional<long> serve(const SystemCall& call);
+
+  // ---- Afterwards, on any thread.
+
+  // For every call. An early mapping that mremap enlarges becomes a far one. Returns nothing for any other.
+  std::optional<long> follow(Attachment& attachment, const SystemCall& call);
+
+ private:
+  // One that is still as mmap made it, readable and writable. Others stay in mapped_bytes_ for good.
+  struct PlainMapping {
+    uintptr_t address = 0;
+    std::atomic<size_t> bytes = 0;  // Zero if the entry is unused.
+  };
+
+  [[nodiscard]] bool is_plain(uintptr_t address, size_t bytes) const;
+  [[nodiscard]] size_t unused_entry() const;
+  long move_break(uintptr_t address);
+  long map(const Arguments& arguments);
+  void note_change(const SystemCall& call);
+  void forget(uintptr_t address, size_t bytes);
+
+  uintptr_t arena_address_ = 0;
+  size_t break_bytes_ = 0;
+  size_t mapped_bytes_ = 0;
+  std::array<PlainMapping, 32> plain_{};
+};
+
+}  // namespace farfence::client

@@ -1,0 +1,44 @@
+#include "host/daemon/local_memory.h"
+
+#include "base/proc_files.h"
+#include "host/daemon/processes/run_members.h"
+
+namespace farfence::host {
+
+admin::Json describe_local_memory(const Runs& runs, const Processes& processes) {
+  std::map<int, std::shared_ptr<ServedProcess>> paged;
+  RunMembers known;
+  for (const auto& process : processes.list()) {
+    paged[process->pid()] = process;
+    known[process->pid()] = process->origin().run->record.token;
+  }
+
+  struct Sums {
+    uint64_t processes = 0;
+    uint64_t unpaged = 0;
+    uint64_t bytes = 0;
+  };
+  std::map<channel::RunToken, Sums> sums;
+  for (const auto& [pid, token] : find_run_members(std::move(known))) {
+    const uint64_t kibibytes = number_in(fmt::format("/proc/{}/status", pid), "RssAnon:");
+    if (kibibytes == UINT64_MAX) continue;  // It has ended.
+    const auto process = paged.find(pid);
+    const uint64_t cached = process == paged.end() ? 0 : process->second->frames().held() * kPageBytes;
+    Sums& sum = sums[token];
+    ++sum.processes;
+    if (process == paged.end()) ++sum.unpaged;
+    sum.bytes += std::max(kibibytes << 10, cached) - cached;
+  }
+
+  admin::Json listed = admin::Json::array();
+  for (const auto& run : runs.all()) {
+    const Sums& sum = sums[run->record.token];
+    listed.push_back({{"name", runs.spec_of(*run).name.view()},
+                      {"processes", sum.processes},
+                      {"unpaged_processes", sum.unpaged},
+                      {"local_bytes", sum.bytes}});
+  }
+  return {{"runs", std::move(listed)}};
+}
+
+}  // namespace farfence::host

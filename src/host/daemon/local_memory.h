@@ -1,0 +1,12 @@
+#pragma once
+
+#include "admin/protocol.h"
+#include "host/daemon/processes/processes.h"
+
+namespace farfence::host {
+
+// For each run: its processes, how many of them are not paged, and their private memory that is outside the
+// cache. That is what small processes and static programs have, and stacks and local mappings.
+admin::Json describe_local_memory(const Runs& runs, const Processes& processes);
+
+}  // namespace farfence::host

@@ -1,0 +1,67 @@
+#include "host/daemon/processes/run_members.h"
+
+#include <absl/strings/escaping.h>
+
+#include <cstring>
+#include <optional>
+#include <thread>
+
+#include "base/proc_files.h"
+#include "base/process.h"
+#include "base/time.h"
+
+namespace farfence::host {
+namespace {
+
+std::filesystem::path folder_of(int pid) { return "/proc/" + std::to_string(pid); }
+
+// In the middle of exec a process has a program, but neither arguments nor an environment.
+void await_end_of_exec(const std::filesystem::path& folder) {
+  std::error_code gone;
+  for (const Instant end = clock_now() + 100ms; clock_now() < end; std::this_thread::sleep_for(200us)) {
+    if (read_symlink(folder / "exe", gone).empty() || std::ifstream(folder / "cmdline").peek() != EOF) return;
+  }
+}
+
+std::optional<channel::RunToken> token_of(int pid) {
+  const std::filesystem::path folder = folder_of(pid);
+  std::ifstream environment(folder / "environ");
+  if (environment && environment.peek() == EOF) {
+    await_end_of_exec(folder);
+    environment = std::ifstream(folder / "environ");
+  }
+  channel::RunToken token;
+  for (std::string entry; std::getline(environment, entry, '\0');) {
+    if (!entry.starts_with(channel::kRunVariable)) continue;
+    const std::string bytes =
+        absl::HexStringToBytes(entry.substr(channel::kRunVariable.size(), 2 * sizeof token));
+    if (bytes.size() != sizeof token) break;
+    std::memcpy(&token, bytes.data(), sizeof token);
+    return token;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::vector<int> processes_bearing(const channel::RunToken& token) {
+  std::vector<int> pids = all_process_ids();
+  std::erase_if(pids, [&](int pid) { return token_of(pid) != token; });
+  return pids;
+}
+
+RunMembers find_run_members(RunMembers known) {
+  std::map<int, int> parents;
+  for (const int pid : all_process_ids()) {
+    if (const auto token = token_of(pid)) known.emplace(pid, *token);
+    if (!known.contains(pid)) parents[pid] = static_cast<int>(number_in(folder_of(pid) / "status", "PPid:"));
+  }
+  const auto follows_parent = [&](const auto& child) {
+    const auto parent = known.find(child.second);
+    return parent != known.end() && known.emplace(child.first, parent->second).second;
+  };
+  while (std::erase_if(parents, follows_parent) != 0) continue;
+  return known;
+}
+
+}  // namespace farfence::host

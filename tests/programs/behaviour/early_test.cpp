@@ -1,0 +1,159 @@
+// Each case begins in a small process, which attaches on the way. So this program has no inline call.
+#include <dlfcn.h>
+#include <gtest/gtest.h>
+#include <linux/filter.h>
+#include <linux/io_uring.h>
+#include <linux/seccomp.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/proc_files.h"
+#include "support/memory.h"
+#include "support/pattern.h"
+
+namespace behaviour {
+namespace {
+
+constexpr size_t kLarge = 48 * kMiB;
+
+bool is_attached() {
+  return std::ranges::any_of(std::filesystem::directory_iterator("/proc/self/task"), [](const auto& thread) {
+    return farfence::word_in(thread.path() / "comm") == "farfence-evict";
+  });
+}
+
+// The run's filter fails this call, which Linux would refuse for its descriptor.
+bool has_filter() { return syscall(SYS_process_madvise, -1, 0, 0, MADV_DONTNEED, 0) < 0 && errno == EINVAL; }
+
+void expect_far(Bytes memory) {
+  fill(memory, 9);
+  EXPECT_LT(resident_pages(memory) * kPage, memory.size() / 2);
+  EXPECT_EQ(mismatch(memory, 9), "");
+}
+
+int status_of(pid_t child) {
+  int status = -1;
+  waitpid(child, &status, 0);
+  return status;
+}
+
+class Small : public testing::Test {
+  void SetUp() override { ASSERT_FALSE(is_attached() || has_filter()); }
+  void TearDown() override { EXPECT_TRUE(is_attached() && has_filter()); }
+};
+
+TEST_F(Small, BreakGoesOnWhereItWasAndShrinksAgain) {
+  sbrk(static_cast<intptr_t>(-reinterpret_cast<uintptr_t>(sbrk(0)) % kPage));
+  const Bytes early = bytes_at(sbrk(kMiB), kMiB);
+  fill(early, 1);
+  ASSERT_EQ(sbrk(kLarge), early.data() + kMiB);
+  expect_far({early.data() + kMiB, kLarge});
+  const pid_t child = fork();
+  if (child == 0) {
+    if (!mismatch(early, 1).empty()) _exit(1);
+    fill(early, 2);
+    _exit(0);
+  }
+  EXPECT_EQ(status_of(child), 0);
+  EXPECT_EQ(mismatch(early, 1), "");
+
+  ASSERT_EQ(brk(early.data()), 0);
+  ASSERT_EQ(sbrk(kLarge), early.data());
+  EXPECT_EQ(std::ranges::count(early, std::byte{0}), kMiB);
+  expect_far({early.data(), kLarge});
+}
+
+TEST_F(Small, ManySmallMappingsAreBounded) {
+  size_t mapped = 0;
+  for (; !is_attached() && mapped < kLarge; mapped += kMiB) map(kMiB);
+  EXPECT_LE(mapped, 9 * kMiB);
+}
+
+TEST_F(Small, WhatItFreesDoesNotCount) {
+  for (int round = 0; round < 100; ++round) munmap(map(kMiB).data(), kMiB);
+  EXPECT_FALSE(is_attached());
+  expect_far(map(kLarge));
+}
+
+TEST_F(Small, AMappingThatGrowsLaterBecomesFar) {
+  const Bytes early = map(kMiB);
+  std::ranges::fill(early, std::byte{7});
+  std::thread([] {}).join();
+  const Bytes grown = bytes_at(mremap(early.data(), kMiB, kLarge, MREMAP_MAYMOVE), kLarge);
+  EXPECT_EQ(std::ranges::count(grown.first(kMiB), std::byte{7}), kMiB);
+  EXPECT_EQ(std::ranges::count(grown, std::byte{0}), kLarge - kMiB);
+  EXPECT_EQ(msync(early.data(), kPage, MS_ASYNC), -1);
+  expect_far(grown);
+}
+
+TEST_F(Small, AMappingThatGrowsKeepsItsAdvice) {
+  const Bytes early = map(kMiB);
+  madvise(early.data(), kMiB, MADV_WIPEONFORK);
+  auto* grown = static_cast<volatile char*>(mremap(early.data(), kMiB, 2 * kMiB, MREMAP_MAYMOVE));
+  *grown = 1;
+  const pid_t child = fork();
+  if (child == 0) _exit(*grown);
+  EXPECT_EQ(status_of(child), 0);
+}
+
+TEST_F(Small, ItsChildAttachesByItself) {
+  const pid_t child = fork();
+  if (child == 0) {
+    expect_far(map(kLarge));
+    _exit(HasFailure() ? 1 : 0);
+  }
+  EXPECT_EQ(status_of(child), 0);
+  EXPECT_FALSE(is_attached());
+  map(kLarge);
+}
+
+TEST_F(Small, AttachesInAHandlerWithEverySignalBlocked) {
+  static Bytes memory;
+  struct sigaction action{};
+  action.sa_handler = [](int) { memory = map(kLarge); };
+  sigfillset(&action.sa_mask);
+  sigaction(SIGUSR1, &action, nullptr);
+  ASSERT_EQ(raise(SIGUSR1), 0);
+  expect_far(memory);
+}
+
+TEST_F(Small, AttachesBeforeAThread) {
+  std::thread([] { EXPECT_TRUE(is_attached()); }).join();
+}
+
+TEST_F(Small, AttachesBeforeARing) {
+  io_uring_params parameters{};
+  syscall(SYS_io_uring_setup, 1, &parameters);
+}
+
+TEST_F(Small, AttachesBeforeItsOwnFilter) {
+  sock_filter allow = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
+  const sock_fprog filter{1, &allow};
+  EXPECT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter), 0);
+}
+
+TEST_F(Small, AttachesBeforeItMakesCode) { mprotect(map(kPage).data(), kPage, PROT_READ | PROT_EXEC); }
+
+TEST_F(Small, AttachesBeforeItChangesItsRoot) { std::ignore = chroot("/"); }
+
+TEST_F(Small, AttachesBeforeItChangesItsUser) {
+  EXPECT_EQ(setuid(getuid()), 0);
+  EXPECT_FALSE(is_attached());
+  std::ignore = setuid(getuid() + 1);
+}
+
+TEST_F(Small, CannotLockAllItsFutureMemory) { EXPECT_EQ(mlockall(MCL_FUTURE), -1); }
+
+TEST_F(Small, AttachesBeforeALibraryWithInlineCalls) {
+  ASSERT_NE(dlopen("libacl.so.1", RTLD_NOW), nullptr);
+  EXPECT_FALSE(is_attached());
+  ASSERT_NE(dlopen("liburing.so.2", RTLD_NOW), nullptr);
+}
+
+}  // namespace
+}  // namespace behaviour

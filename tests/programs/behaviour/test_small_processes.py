@@ -1,0 +1,84 @@
+"""A small process is not paged, and starts whatever Linux would. What it starts is far once it is large."""
+
+import json
+import os
+import shutil
+import sys
+
+import pytest
+
+from local_cluster import BUILD, Cluster, MiB, execute, wait_until
+from test_cases import QUOTA, assert_passed, list_cases, run_cases
+from test_static_children import static_program
+
+EARLY = BUILD / "tests/programs/early_behaviour"
+LATE = {"attach": None}  # The default, which the rig would replace.
+LAUNCHERS = {"sh": ["sh", "-c", '"$@"; exit', "sh"], "bash": ["bash", "-c", '"$@" | cat', "bash"],
+             "python": ["/usr/bin/python3", "-Sc", "import json, subprocess, sys; subprocess.run(sys.argv[1:])"]}
+LARGE = f"heap = b'1' * {48 * MiB}; print('full', flush=True); input(); print(heap.count(b'1') >> 20)"
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with Cluster(cache="64M", donor_size="1G") as cluster:
+        yield cluster
+
+
+def run_in_top(cluster, name):
+    runs = json.loads(cluster.cli("top", "--json", "--interval=1ms").stdout)["runs"]
+    return next((run for run in runs if run["name"] == name), None)
+
+
+@pytest.mark.parametrize("case", list_cases(program=EARLY))
+def test_case(cluster, case, tmp_path):
+    assert_passed(run_cases(case, tmp_path, cluster.prefix(limit=QUOTA, wait="spin", **LATE), EARLY))
+
+
+@needs_root
+@pytest.mark.parametrize("launcher", LAUNCHERS)
+def test_a_launcher_starts_what_it_can_natively(cluster, launcher, tmp_path):
+    set_uid = shutil.copy("/usr/bin/id", tmp_path)
+    shutil.chown(set_uid, "nobody")
+    os.chmod(set_uid, 0o4755)
+    with_a_ring = static_program(tmp_path, 'return syscall(425, 1, (char[120]){0}) < 0 || !write(1, "ring", 4);')
+    for command in ([set_uid], [with_a_ring], ["unshare", "-U", "id"], ["sh", "-c", "ulimit -v 500000; /bin/echo ran"],
+                    ["grep", "-E", "Seccomp|NoNewPrivs|Threads", "/proc/self/status"],
+                    ["chroot", tmp_path, "/static"], ["su", "nobody", "-s", "/bin/sh", "-c", "mount --version"]):
+        far = cluster.run([*LAUNCHERS[launcher], *command], **LATE)
+        assert (far.stdout, far.stderr) == (execute(command).stdout, "") and far.stdout
+
+
+def test_a_program_with_inline_calls_is_guarded_from_its_start(cluster, tmp_path):
+    assert_passed(run_cases("EveryKindOfRing.*", tmp_path, cluster.prefix(limit=QUOTA, **LATE), QUOTA_BYTES=str(QUOTA)))
+
+
+def test_a_scripts_large_program_has_the_runs_terms_and_outlasts_a_restart(cluster):
+    script = cluster.start([*LAUNCHERS["sh"], sys.executable, "-c", LARGE], name="nightly", limit="8M", **LATE)
+    assert script.stdout.readline() == "full\n"
+    [large] = cluster.partitions("nightly")
+    assert large["committed_bytes"] >= 48 * MiB and large["resident_bytes"] <= 8 * MiB
+    run = run_in_top(cluster, "nightly")
+    assert (run["processes"], run["unpaged_processes"]) == (2, 1) and run["local_bytes"] < 20 * MiB
+    cluster.restart("host0")
+    assert script.communicate("\n")[0] == "48\n"
+
+
+def test_top_shows_what_a_static_program_keeps_local(cluster, tmp_path):
+    """Its child has dropped the run's environment too."""
+    hog = static_program(tmp_path, """
+        if (argc == 1) return fork() ? pause() : execve(argv[0], (char*[]){"", "", 0}, 0);
+        __builtin_memset(sbrk(40 << 20), 1, 40 << 20); write(1, "full\\n", 5); pause();""")
+    assert cluster.start(["env", hog], name="hog", **LATE).stdout.readline() == "full\n"
+    assert 40 * MiB <= run_in_top(cluster, "hog")["local_bytes"] < 48 * MiB
+    assert "LOCAL" in cluster.cli("top", "--interval=1ms").stdout
+
+
+def test_a_small_process_keeps_its_run_open(cluster):
+    script = cluster.start(["sh", "-c", "exec 3<&0; read line <&3 &"], name="detached", **LATE)
+    script.wait()
+    cluster.run(["true"], name="later", **LATE)
+    wait_until(lambda: not run_in_top(cluster, "later"))
+    assert run_in_top(cluster, "detached")["processes"] == 1
+    script.stdin.close()
+    wait_until(lambda: not run_in_top(cluster, "detached"))
