@@ -99,8 +99,8 @@ class Recorder:
         self._spawn = spawn
         work = [f"{self.dir}/", roles, self.piece, size // self.piece, seed]
         if plain:
-                          commit_limit=commit_limit or None, copies=copies, **{"class": run_class})
             terms = flags(socket=socket, attach="at-once", name=name, reserve=reserve, limit=limit or None,
+                          commit_limit=commit_limit or None, copies=copies, **{"class": run_class})
             argv = [FARFENCE, "run", *terms, "--", *wrapper, CLIENTS / "recorder_plain", *work]
         else:
             argv = [CLIENTS / "recorder_library", *work, socket, name, reserve, limit, commit_limit,
