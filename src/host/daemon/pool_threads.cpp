@@ -30,7 +30,8 @@ struct ThreadKind {
 // By job.
 constexpr std::array<ThreadKind, kJobs.size()> kThreadKinds = {{
     {"urgent", Precedence::serves_waiters},
-    {"urgent-busy", Precedence::serves_waiters},
+    // Any heavier, its workers would leave upkeep too little of the daemon's weight to hold on to a core.
+    {"urgent-busy", Precedence::serves_waiters_soon},
     {"urgent-batch", Precedence::serves_waiters_soon},
     {"bulk-service", Precedence::serves_waiters_soon},
     {"bulk", Precedence::ordinary},
