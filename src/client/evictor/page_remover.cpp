@@ -71,6 +71,7 @@ MaybeFailure PageRemover::open(uintptr_t arena_address, Userfaults& userfaults, 
   unreachable_zeros_.forget_work();
   read_only_pages_.forget_work();
   removing_ = 0;
+  outside_writes_.forget_work();
   Departure::forget_all();
   own_pidfd_ = sys(SYS_pidfd_open, sys(SYS_getpid), 0);
   if (own_pidfd_ < 0) return kernel_failure("open this process's pidfd", own_pidfd_);
@@ -109,6 +110,7 @@ bool PageRemover::prepare_for(uint32_t evictor) {
 }
 
 void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, uint32_t evictor) {
+  const uint64_t began = __rdtsc();
   Drops drops;
   const size_t first = evictor * kPlacesEach;
   size_t end = first;
@@ -134,7 +136,7 @@ void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, ui
     move(step.pages.first, end, pages);
     end += pages.size();
   }
-  if (end != first) settle(first, end);
+  if (end != first) settle(first, end, __rdtsc() - began);
   Departure::settle(evictor);
   for (size_t i = first; i < end; ++i) {
     const channel::OrderedPage& page = *staged_[i].ordered;
@@ -145,10 +147,9 @@ void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, ui
 }
 
 // Nothing new can take hold of a page that has moved. After this, nothing old writes to one that is gone.
-void PageRemover::settle(size_t first, size_t end) {
-  // This changes nothing, but waits for the address space's lock, which a write to /proc/PID/mem holds.
-  // If it fails, the test finds such a write too.
-  const bool waited = sys(SYS_madvise, staged_at(first), kPartBytes, MADV_DONTFORK) == 0;
+void PageRemover::settle(size_t first, size_t end, uint64_t ticks_of_moves) {
+  // If the wait fails, the test finds such a write too.
+  const bool waited = outside_writes_.await(staged_at(first), kPartBytes, ticks_of_moves);
   if (waited && !kernel_held_pages_.are_possible()) return;
   // The first test is of the whole part, which thereby stays one mapping.
   if (KernelHeldPages::any_among(staged_at(first), kPartBytes) != Answer::no) return_held(first, end);

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "client/evictor/held/kernel_held_pages.h"
+#include "client/evictor/held/outside_writes.h"
 #include "client/evictor/page_marks.h"
 #include "client/evictor/userfaults.h"
 #include "client/os/move_pages.h"
@@ -75,7 +76,7 @@ class PageRemover {
   [[nodiscard]] bool copy_out(PageRange pages, uintptr_t staged) const;
   [[nodiscard]] bool read_page(uintptr_t to, uintptr_t from) const;
   long set_write_protection(PageRange pages, uint64_t mode) const;
-  void settle(size_t first, size_t end);
+  void settle(size_t first, size_t end, uint64_t ticks_of_moves);
   void return_held(size_t first, size_t end);
 
   uintptr_t arena_ = 0;
@@ -87,6 +88,7 @@ class PageRemover {
   PageMarks unreachable_zeros_;
   PageMarks read_only_pages_;
   KernelHeldPages kernel_held_pages_;
+  OutsideWrites outside_writes_;
   Word removing_ = 0;                   // The channel names one ordered removal at a time.
   std::array<Staged, kPlaces> staged_;  // By place in the staging area.
 };
