@@ -30,6 +30,7 @@ add_library(farfence_pager STATIC
   paging/fetching/delivery.cpp
   paging/fetching/faults.cpp
   paging/fetching/first_writes.cpp
+  paging/fetching/frame_queue.cpp
   paging/fetching/loader.cpp
   paging/fetching/read_ahead_queue.cpp
   paging/fetching/prefetch.cpp

@@ -68,6 +68,8 @@ class PagePolicy {
   virtual void admit(Page page, Arrival arrival) = 0;
   // Takes the next page to evict out of the queue.
   virtual std::optional<Page> choose_victim() = 0;
+  // A guess at a page that will be chosen soon, for the CPU's cache.
+  [[nodiscard]] virtual Page likely_victim() const { return 0; }
   // As choose_victim, for a page that should leave now although frames are free, so that its next use can be
   // timed. Due in small batches, after a wake. Cheap when none is due.
   virtual std::optional<Page> choose_probe(Instant now) = 0;

@@ -55,6 +55,10 @@ struct Context : PartitionParts {
   [[nodiscard]] uint64_t allowance_but_for(uint64_t spare) const {
     return std::max(frames.allowance(), spare) - spare;
   }
+  // The last frames are left to the lock's holder, which can so rely on any that it sees to be free.
+  [[nodiscard]] uint64_t most_held_by_plain_faults() const {
+    return std::min(allowance_but_for(RightOfWay::kPagesEach), frames.target());
+  }
   // It holds frames that a reservation waits for.
   [[nodiscard]] bool giving_way() const {
     return frames.reservation_waits() && table.held() > frames.target();
@@ -83,6 +87,11 @@ struct Context : PartitionParts {
     habits.anticipate(page);
     for (const channel::PageBits* bits : {&channel.foreign, &channel.used})
       __builtin_prefetch(&bits->words[page / 64]);
+  }
+  void anticipate_departure(Page page) const {
+    table.anticipate_word(page);
+    habits.anticipate(page);
+    prefetch_for_write(&channel.resident.words[page / 64]);
   }
 
   // Whether the page may be mapped writable, or lose its protection, before a thread is seen to write it.

@@ -89,15 +89,18 @@ void Partition::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
   FaultList rest(faults.begin(), faults.end());
   faults_.take_hints(rest);
   const bool any = !rest.empty();
+  const uint32_t turns = frame_queue_.exchange(rest, /*yield=*/faults_.any_starved(), now);
   for (const Fault& fault : rest) context_.anticipate(fault.page);
   Errands errands(context_);
   const bool open = context_.gate.pass([&] {
     faults_.serve_plain(rest, errands, now);
     errands.reads.compose(lane);
   });
+  frame_queue_.release(turns);
+  tend_frame_queue();
   run(errands, lane, now);
   context_.count_faults(faults);
-  const bool all_plain = any && rest.empty() && !faults_.any_waiting();
+  const bool all_plain = (any || turns != 0) && rest.empty() && !faults_.any_waiting();
   if (all_plain && errands.all_asked && leave_log_to_upkeep(errands, now)) return;
 
   Lock lock = open ? Lock(mutex_, std::try_to_lock) : Lock(mutex_);
@@ -105,6 +108,11 @@ void Partition::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
   constexpr Duration kTryAgainAfter = 10us;
   faults_.put_off(rest);
   demand_due_ = now + std::max(kTryAgainAfter, (now - std::min(now, put_off_since_.load())) / 8);
+}
+
+void Partition::tend_frame_queue() {
+  if (frame_queue_.can_move() && !faults_.any_starved()) context_.surroundings.wake_for_faults();
+  if (frame_queue_.needs_eviction()) context_.surroundings.wake_for_upkeep();
 }
 
 bool Partition::leave_log_to_upkeep(const Errands& errands, Instant now) {
@@ -118,7 +126,7 @@ bool Partition::leave_log_to_upkeep(const Errands& errands, Instant now) {
 }
 
 Instant Partition::demand_due() const {
-  const Instant due = demand_due_;
+  const Instant due = std::min(demand_due_.load(), frame_queue_.due());
   return context_.table.count(PageState::loading) != 0 ? std::min(due, hedge_due_.load()) : due;
 }
 
@@ -152,6 +160,7 @@ void Partition::serve_rest(FaultList& faults, Lane& lane, Lock& lock, Instant no
   lock.unlock();
   lane.outgoing.flush(lane.sender);
   if (upkeep) context_.surroundings.wake_for_upkeep();
+  tend_frame_queue();
   run(errands, lane, now);
 }
 
@@ -211,13 +220,15 @@ void Partition::maintain(Lane& lane, Instant now) {
   context_.map.refresh();
   context_.map.groups().note_misses(context_.misses, now);
   const bool settled = eviction_.settle(now);
+  if (frame_queue_.can_move()) context_.surroundings.wake_for_faults();
   const Instant review_fork_at = review_fork(now);
-  if (faults_.starved_since() == kNever) prefetch_.resume();
+  const bool pressed = faults_.starved_since() != kNever || !frame_queue_.empty();
+  if (!pressed) prefetch_.resume();
   Instant due = turn_backoff_.next_look(now);
   context_.drops.while_still([&] {
     turn_backoff_.reset();
     due = step_calls(lane, now);
-    if (!calls_.holds_orders()) due = std::min(due, eviction_.evict(faults_.starved_since() != kNever, now));
+    if (!calls_.holds_orders()) due = std::min(due, eviction_.evict(pressed, now));
   });
   Delivery zeros;
   loader_.claim_fresh(zeros);
@@ -245,7 +256,7 @@ void Partition::maintain(Lane& lane, Instant now) {
   lane.outgoing.flush(lane.sender);
   if (ordered) context_.surroundings.ring_evictor();
   if (answered) context_.surroundings.wake_caller();
-  if (unblocked) context_.surroundings.wake_for_faults();
+  if (unblocked || frame_queue_.can_move()) context_.surroundings.wake_for_faults();
   if (more) context_.surroundings.wake_for_upkeep();
   if (shipment.items.empty() && zeros.items.empty()) return;
   outbox_.send(shipment, lane);
@@ -320,7 +331,7 @@ void Partition::take_reply(Lane& lane, Instant now) {
   const bool unblocked = faults_.any_waiting() && context_.free_frames() != 0;
   const bool upkeep = needs_waking(true);
   lock.unlock();
-  if (unblocked) context_.surroundings.wake_for_faults();
+  if (unblocked || frame_queue_.can_move()) context_.surroundings.wake_for_faults();
   if (upkeep) context_.surroundings.wake_for_upkeep();
 }
 

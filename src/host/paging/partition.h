@@ -97,6 +97,7 @@ class Partition final : private StoredPages {
   template <typename Work>
   void pass_or_lock(Work work);
   bool leave_log_to_upkeep(const Errands& errands, Instant now);
+  void tend_frame_queue();
   bool wait_if_overdue(Lock& lock, Instant now);
   void serve_rest(FaultList& faults, Lane& lane, Lock& lock, Instant now);
   bool read_log();
@@ -126,6 +127,7 @@ class Partition final : private StoredPages {
   Outbox outbox_{context_};
   Eviction eviction_{context_, outbox_};
   Prefetch prefetch_{context_, loader_, eviction_};
+  FrameQueue frame_queue_{context_};
   Faults faults_{context_, loader_, outbox_, eviction_, prefetch_};
   Repair repair_;
   Calls calls_{context_, loader_, outbox_, eviction_, repair_};

@@ -162,5 +162,67 @@ TEST_F(PartitionTest, BatchWorkLeavesSuchAPageInTheQueue) {
   EXPECT_EQ(std::ranges::count(reads_[0].items, page, &wire::PageItem::tag), 1);
 }
 
+// A service's frames are all taken, and an order is under way.
+class CrowdWithoutFrames : public PartitionTest {
+ protected:
+  static constexpr uint32_t kQuota = 2 * kExtentPages;
+
+  CrowdWithoutFrames() {
+    terms_.latency_class = true;
+    limit_to(kQuota);
+    member_.frames->ask(kQuota);
+    store_first_extent();
+    partition_.maintain(lane_, now_);
+    EXPECT_FALSE(channel_.orders_settled());
+    for (Page index = 0; index < 40; ++index) crowd_.push_back({.page = index * index * 37 % 1021});
+    partition_.serve(crowd_, lane_, now_);
+    EXPECT_TRUE(reads_.empty());
+  }
+
+  void limit_to(uint64_t frames) {
+    EXPECT_TRUE(run_->change({.limit_bytes = frames * kPageBytes}, now_));
+    cache_->tick(now_);
+  }
+  void wake_for_faults() override { woken_ = true; }
+  std::vector<Page> asked_after(std::initializer_list<Fault> faults) {
+    partition_.serve(faults, lane_, now_);
+    std::vector<Page> pages;
+    for (const Request& read : std::exchange(reads_, {}))
+      std::ranges::transform(read.items, std::back_inserter(pages), &wire::PageItem::tag);
+    return pages;
+  }
+  bool waits_under_the_lock() { return partition_.report().longest_wait.since != kNever; }
+
+  bool woken_ = false;
+  std::vector<Fault> crowd_;
+  Partition partition_{parts_, {{ResidentRun{.pages = {kExtentPages, kQuota}}}}, false, now_};
+};
+
+TEST_F(CrowdWithoutFrames, IsServedInOrderByMoreThanOneWorkerOnceTheOrderIsDone) {
+  EXPECT_FALSE(waits_under_the_lock());
+  for (channel::OrderedPage& page : channel_.orders[0].pages) page.outcome = channel::Outcome::gone;
+  channel_.orders[0].done = channel_.orders[0].issued.load();
+  woken_ = false;
+  partition_.maintain(lane_, now_);
+  ASSERT_TRUE(std::exchange(woken_, false));
+
+  std::vector<Page> asked = asked_after({crowd_.emplace_back(Fault{.page = 1023})});
+  ASSERT_TRUE(woken_);
+  std::ranges::copy(asked_after({}), std::back_inserter(asked));
+  EXPECT_TRUE(std::ranges::equal(asked, crowd_, {}, {}, &Fault::page));
+}
+
+TEST_F(CrowdWithoutFrames, GoesUnderTheLockIfNoneComes) {
+  ASSERT_LT(partition_.demand_due(), now_ + 10ms);
+  partition_.serve({}, lane_, partition_.demand_due());
+  EXPECT_TRUE(waits_under_the_lock());
+}
+
+TEST_F(CrowdWithoutFrames, GoesUnderTheLockAtOnceIfItsQuotaFalls) {
+  limit_to(kQuota / 2);
+  partition_.serve({}, lane_, now_);
+  EXPECT_TRUE(waits_under_the_lock());
+}
+
 }  // namespace
 }  // namespace farfence::host

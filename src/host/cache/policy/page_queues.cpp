@@ -31,7 +31,7 @@ bool PageQueues::set_watched(Page page, bool watched) {
 Page PageQueues::oldest(Place queue) {
   for (Line& line = lines_[index(queue)];;) {
     std::deque<Entry>& entries = line.sifted.empty() ? line.rest : line.sifted;
-    if (entries.size() > kLookAhead) anticipate(entries[kLookAhead].page);
+    if (entries.size() > kLookAhead) anticipate(soon_oldest_ = entries[kLookAhead].page);
     if (is_current(entries.front(), queue)) return entries.front().page;
     entries.pop_front();
   }

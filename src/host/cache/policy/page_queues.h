@@ -46,6 +46,8 @@ class PageQueues {
   [[nodiscard]] Page oldest(Place queue);
   [[nodiscard]] Page newest(Place queue);
   [[nodiscard]] Page any(Place queue, Dice& dice);
+  // A page a little behind the last oldest one.
+  [[nodiscard]] Page soon_oldest() const { return soon_oldest_; }
 
  private:
   static constexpr unsigned kGenerationBits = 4;
@@ -81,6 +83,7 @@ class PageQueues {
 
   Mapping tags_ = Mapping::zeroed(kArenaPages * sizeof(Tag));
   std::array<Line, 5> lines_;
+  Page soon_oldest_ = 0;
 };
 
 }  // namespace farfence::host

@@ -26,6 +26,7 @@ class PartitionPolicy final : public PagePolicy {
   void on_first_write(Page page) override;
   void admit(Page page, Arrival arrival) override;
   std::optional<Page> choose_victim() override;
+  [[nodiscard]] Page likely_victim() const override { return queues_.soon_oldest(); }
   std::optional<Page> choose_probe(Instant now) override;
   void keep(Page page) override;
   void put_back(Page page) override;

@@ -30,7 +30,8 @@ constexpr unsigned kHurriedOrderBudget = 2000;
 // A busy process keeps as many frames in hand as it uses while an order queues, is carried out and is
 // written.
 constexpr Duration kTimeToFree = 8ms;
-constexpr uint64_t kLargestBatch = 128;  // That an order waits for.
+constexpr uint64_t kLargestBatch = 128;    // That an order waits for.
+constexpr Duration kPressureLasts = 20ms;  // After a fault has waited for a frame, batches are smaller.
 // Keeps the lock's hold short. Before Linux 6.16 each drop flushes too, and so several evictors can share
 // them.
 constexpr unsigned kMostScatteredSteps = 160;
@@ -90,6 +91,7 @@ void Eviction::settle(channel::Order& order, OrderBooks& books, Instant now) {
       if (flushed) made_clean.push_back(page);
     } else {
       dropped.push_back(page);
+      context_.table.anticipate_word(page);
     }
   }
   if (!books.victims.empty()) {
@@ -168,8 +170,9 @@ int64_t Eviction::frames_until_due(Instant now) const {
   if (outbox_.expected(now) > channel::kOutboxSlots * 3 / 4) return kLargestBatch;
   // Each order costs several wake-ups. But a service with a small quota needs what is left of its slack.
   const uint64_t smallest = context_.run.latency_class ? 0 : eviction_slack(0) / 2;
+  const uint64_t parts = now < pressed_until_ ? 8 : 4;
   const uint64_t batch =
-      std::clamp(std::min(frames_to_keep_free(), unreserved_frames()) / 4, smallest, kLargestBatch);
+      std::clamp(std::min(frames_to_keep_free(), unreserved_frames()) / parts, smallest, kLargestBatch);
   const int64_t attainable = std::min(shortfall(now), static_cast<int64_t>(spare_pages()));
   return static_cast<int64_t>(busy() ? std::max(batch, kLeastToOverlap) : batch) - attainable;
 }
@@ -198,6 +201,7 @@ void Eviction::follow_quota() {
 
 Instant Eviction::evict(bool pressed, Instant now) {
   turnover_.advance(now);
+  if (pressed) pressed_until_ = now + kPressureLasts;
   follow_quota();
   context_.table.inherited.review(context_.table, context_.frames);
   // However slow a pass that frees nothing, a fault that waits must see its end.
@@ -296,6 +300,7 @@ void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
       exhausted_ = true;
       return;
     }
+    context_.anticipate_departure(context_.policy.likely_victim());
     if (must_stay(*page)) {
       passed_over_.push_back(*page);
       continue;

@@ -104,6 +104,7 @@ class Eviction {
   std::vector<Page> passed_over_;  // During that search.
 
   Instant last_order_{};
+  Instant pressed_until_{};
   uint64_t copies_in_turn_ = 0;  // How many more of a child's own pages than of its others have lately left.
 
   // Stuck pages. The lists may also name pages that have since moved on.

@@ -49,10 +49,7 @@ bool Faults::try_plain(const Fault& fault, Errands& errands, Instant now) {
   if (word.state == PageState::loading) return word.awaited && loader_.join(fault, now);
   if (word.state != PageState::absent || queueing_) return false;
   if (context_.table.version(page) == 0 ? context_.short_of_replicas : context_.scanning) return false;
-  // The last frames are left to the lock's holder, which can so rely on any that it sees to be free.
-  const uint64_t most_held =
-      std::min(context_.allowance_but_for(RightOfWay::kPagesEach), context_.frames.target());
-  return loader_.demand(fault, {.most_held = most_held}, errands, now);
+  return loader_.demand(fault, {.most_held = context_.most_held_by_plain_faults()}, errands, now);
 }
 
 Instant Faults::serve(FaultList& faults, Errands& errands, Instant now) {

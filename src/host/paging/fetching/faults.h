@@ -4,12 +4,11 @@
 
 #include "base/running_clock.h"
 #include "host/paging/backoff.h"
+#include "host/paging/fetching/frame_queue.h"
 #include "host/paging/fetching/prefetch.h"
 #include "host/paging/fetching/stale_faults.h"
 
 namespace farfence::host {
-
-using FaultList = absl::InlinedVector<Fault, 32>;
 
 // Decides what each fault and hint needs.
 // A fault that cannot be served yet waits here; one on a page that is loading waits in the kernel.
@@ -28,11 +27,12 @@ class Faults {
   // Tells the policy and the loader of an event in the log, and starts the read-ahead that follows from it.
   void study(const PageEvent& event);
 
-  // These four need neither the gate nor the lock.
+  // These five need neither the gate nor the lock.
   void take_hints(FaultList& faults);
   void put_off(const FaultList& faults) { put_off_.put(faults); }
   // It is also true for a moment before a fault begins to wait, so whoever changes a page misses none.
   [[nodiscard]] bool any_waiting() const { return static_cast<bool>(any_waiting_); }
+  [[nodiscard]] bool any_starved() const { return static_cast<bool>(queueing_); }
   [[nodiscard]] bool has_hints() const {
     return context_.channel.hints.claimed.load(std::memory_order_acquire) != hints_read_;
   }
