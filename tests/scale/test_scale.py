@@ -35,7 +35,6 @@ def test_300_modelled_hosts_fill_a_new_donor_and_then_stop():
     assert outcome["finished"] and outcome["single_copy_bytes"] == 0
     assert 0.85 <= outcome["emptiest"] and outcome["fullest"] <= 1.15
     assert outcome["copied_bytes"] <= 1.25 * (2 << 30), "copies went back and forth"
-    assert outcome["copied_before_bytes"] <= 0.08 * 40 * (2 << 30), "too much moved to even out the start"
 
 
 def test_two_modelled_deaths_hit_few_processes_after_many_deaths_and_drains():

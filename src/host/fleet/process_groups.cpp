@@ -75,6 +75,12 @@ void ProcessGroups::expect(size_t extents) {
   choose_groups_for(extents);
 }
 
+bool ProcessGroups::founds_a_group() const {
+  const std::lock_guard lock(state_.mutex);
+  return std::ranges::any_of(filling_, [](const SharedGroup& group) { return group->holders.empty(); }) &&
+         state_.keeps_groups_together();
+}
+
 // Those in which it has most come first, so that the others empty as a process that has shrunk goes on.
 void ProcessGroups::choose_groups_for(size_t extents) {
   filling_.clear();

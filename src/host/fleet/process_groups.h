@@ -17,6 +17,8 @@ class ProcessGroups {
   void restore(const absl::btree_set<Extent>& extents);
   // So many extents are coming. If they need several groups they take turns, which spreads a scan.
   void expect(size_t extents);
+  // Whether donors are about to be chosen for a whole group of those.
+  [[nodiscard]] bool founds_a_group() const;
   // For an extent that is to be cloned from the parent's.
   void inherit(Extent extent, const ProcessGroups& parent);
   // An extent joins a group with its first copy.

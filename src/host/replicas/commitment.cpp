@@ -83,10 +83,21 @@ void Commitment::note_comings_and_goings() {
   }
 }
 
+// A group stays where its first copies go, so those wait a moment for the donors' loads. Otherwise processes
+// that start together would all miss each other.
+bool Commitment::choose_groups(Instant now) {
+  constexpr Duration kLongestWait = 2ms;
+  constexpr Duration kAgeForEachDonor = 2500us;  // So a host sends at most 400 heartbeats a second for this.
+  map_.groups().expect(extents_.size());
+  began_ = std::min(began_, now);
+  return now - began_ >= kLongestWait || !map_.groups().founds_a_group() ||
+         fleet_.hear_afresh(began_ - (kAgeForEachDonor * std::ssize(map_.view())), Health::up, now);
+}
+
 std::optional<Refusal> Commitment::place_missing(Budget& budget, Instant now) {
   const Ceiling ceiling = fleet_.room.ceiling(claim_);
   const bool first_placing = opened_ != extents_.size();
-  if (opened_ == 0) map_.groups().expect(extents_.size());
+  if (opened_ == 0 && !choose_groups(now)) return std::nullopt;
   if (passed_ == 0) all_granted_ = true;
   for (; passed_ != extents_.size(); ++passed_) {
     if (!budget.spend()) return std::nullopt;

@@ -27,6 +27,7 @@ class Commitment {
  private:
   void note_comings_and_goings();
   std::optional<channel::Refusal> judge(Budget& budget, Instant now);
+  [[nodiscard]] bool choose_groups(Instant now);
   // Goes on with a pass over the extents. Nothing until that has ended.
   std::optional<channel::Refusal> place_missing(Budget& budget, Instant now);
   void abandon();
@@ -47,6 +48,7 @@ class Commitment {
   std::optional<channel::Refusal> verdict_;
   std::optional<Instant> patient_since_;  // The first refusal.
   std::optional<Instant> refused_at_;
+  Instant began_ = kNever;
   std::vector<bool> was_up_;  // By donor, at the last step.
   Standstill standstill_;
   bool informed_ = false;

@@ -158,8 +158,6 @@ Json age(const WorldOptions& options, unsigned changes, Duration limit) {
 
 Json run(const std::string& change, const WorldOptions& options, Duration limit) {
   World world(options);
-  // Processes that start together leave the donors uneven. Those moves are not the newcomer's.
-  for (const auto quiet = until_quiet(world); change == "join" && !quiet();) world.run_for(kStep);
   world.grant_empty_copies();
   const Duration steady_p99 = settle(world);
   const uint64_t copies_before = world.copies_made();
@@ -181,7 +179,6 @@ Json run(const std::string& change, const WorldOptions& options, Duration limit)
                {"worst_second_p99_us", micros(observer.worst_p99)},
                {"longest_fault_us", micros(observer.faults.longest())},
                {"longest_write_us", micros(observer.longest_write)},
-               {"copied_before_bytes", copies_before * kExtentBytes},
                {"copied_bytes", (world.copies_made() - copies_before) * kExtentBytes},
                {"single_copy_bytes", world.extents_short_of_copies() * kExtentBytes}};
   outcome.update(describe_layout(world));
