@@ -28,8 +28,9 @@ inline constexpr double kRoundsToBalance =
 // A donor that is fuller than it should be.
 struct Excess {
   DonorIndex donor = 0;
-  double part = 0;  // Of its copies.
-  Ceiling ceiling;  // For the donors that take them.
+  double part = 0;       // Of its copies.
+  Ceiling ceiling;       // For the donors that take them.
+  bool overdue = false;  // It is large, and whole groups have had their time to leave.
 };
 
 std::vector<Excess> excesses_in(const FleetView& fleet);

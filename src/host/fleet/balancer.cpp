@@ -39,12 +39,24 @@ std::vector<Move> Balancer::plan(Instant now) {
       if (SharedGroup group = known.lock(); group && now >= group->still_until)
         movable.push_back(std::move(group));
     }
+    mark_overdue(excesses, now);
     GroupMoves groups(fleet, std::move(movable), state_.random);
     excesses = groups.relieve(std::move(excesses));
     moves = groups.gather();
   }
   std::ranges::move(plan_moves(fleet, excesses, own_copies, state_.random), std::back_inserter(moves));
   return moves;
+}
+
+// In a fleet that is filling, stale loads understate the mean. So all must have been heard again.
+void Balancer::mark_overdue(std::span<Excess> excesses, Instant now) {
+  const double highest_fill = highest_fill_for_groups(state_.view);
+  auto known = std::exchange(too_full_since_, {});
+  for (Excess& excess : excesses) {
+    if (state_.view[excess.donor].fill() <= highest_fill) continue;
+    const Instant since = too_full_since_[excess.donor] = known.try_emplace(excess.donor, now).first->second;
+    excess.overdue = now - since > DonorWatch::kRestWithout;
+  }
 }
 
 std::vector<Move> Balancer::moves() const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "host/fleet/balance.h"
 #include "host/fleet/host_copies.h"
 #include "host/fleet/repair_throttle.h"
@@ -22,6 +24,7 @@ class Balancer {
 
  private:
   std::vector<Move> plan(Instant now);
+  void mark_overdue(std::span<Excess> excesses, Instant now);
 
   FleetState& state_;
   const HostCopies& copies_;
@@ -29,6 +32,7 @@ class Balancer {
   std::atomic<uint64_t> round_ = 0;
   std::vector<Move> moves_;
   Instant next_round_{};
+  std::map<DonorIndex, Instant> too_full_since_;
 };
 
 }  // namespace farfence::host

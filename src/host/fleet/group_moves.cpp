@@ -17,6 +17,18 @@ void call_off_move(Group& group) {
 
 }  // namespace
 
+double highest_fill_for_groups(const FleetView& fleet) {
+  constexpr double kMostOverMean = 1.12;
+  double committed = 0;
+  double capacity = 0;
+  for (const DonorView& donor : fleet) {
+    if (!donor.up() || donor.draining) continue;
+    committed += donor.committed_extents;
+    capacity += donor.capacity_extents;
+  }
+  return 2 * committed > capacity ? kMostOverMean * committed / capacity : 1;
+}
+
 GroupMoves::GroupMoves(const FleetView& fleet, std::vector<SharedGroup> groups, std::mt19937_64& random)
     : fleet_(fleet), groups_(std::move(groups)), random_(random) {
   const Room room(table_of(fleet));
@@ -44,7 +56,7 @@ std::vector<Excess> GroupMoves::relieve(std::vector<Excess> excesses) {
   std::ranges::shuffle(excesses, random_);
   std::erase_if(excesses, [&](const Excess& excess) {
     const bool some_group_fits = relieve_one(excess);
-    return fleet_[excess.donor].fill() < 1 && (some_group_fits || !wastes_room);
+    return fleet_[excess.donor].fill() < 1 && (some_group_fits || !(wastes_room || excess.overdue));
   });
   return excesses;
 }
@@ -110,12 +122,25 @@ std::vector<Move> GroupMoves::gather() {
     const Ceiling ceiling = newcomer != group->holders.end() ? newcomer->first_ceiling : ceiling_;
     for (const Group::Holder& holder : group->holders) {
       if (std::ranges::count(to, holder.donor) != 0) continue;
-      if (!holder.leaving && has_too_much_room(fleet_[holder.donor].domain, kNearlyWithoutPartner)) continue;
+      if (!holder.leaving && should_stay_apart(*group, holder, to)) continue;
       moves.insert(moves.end(), std::min<size_t>(holder.copies, kMovesPerRound),
                    {.from = holder.donor, .ceiling = ceiling, .group = group, .to = to});
     }
   }
   return moves;
+}
+
+// Whether gathering those copies would bring back what breaks groups up.
+bool GroupMoves::should_stay_apart(const Group& group, const Group::Holder& apart,
+                                   const DonorList& to) const {
+  const auto would_be_too_full = [&](const Group::Holder& holder) {
+    const DonorView& donor = fleet_[holder.donor];
+    const double lacking = static_cast<double>(group.extents) - static_cast<double>(holder.copies);
+    return std::ranges::count(to, holder.donor) != 0 && lacking > 0 &&
+           donor.fill() + lacking / donor.capacity_extents > highest_fill_;
+  };
+  return std::ranges::any_of(group.holders, would_be_too_full) ||
+         has_too_much_room(fleet_[apart.donor].domain, kNearlyWithoutPartner);
 }
 
 // None, unless enough can have all of it.

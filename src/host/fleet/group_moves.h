@@ -4,6 +4,9 @@
 
 namespace farfence::host {
 
+// In a fleet that is over half full, no group is kept whole at the price of a donor far above the mean.
+[[nodiscard]] double highest_fill_for_groups(const FleetView& fleet);
+
 // One round of balancing for a host that keeps its groups together. A group leaves a full donor as a whole:
 // it is given another, and is then gathered like any that has come apart.
 class GroupMoves {
@@ -22,6 +25,8 @@ class GroupMoves {
   void leave(Group& group, DonorIndex from, DonorIndex to, Ceiling ceiling);
   void leave_crowd(Group& group);
   [[nodiscard]] DonorList donors_to_gather_on(const Group& group) const;
+  [[nodiscard]] bool should_stay_apart(const Group& group, const Group::Holder& apart,
+                                       const DonorList& to) const;
   [[nodiscard]] bool has_too_much_room(uint32_t domain, double share) const;
 
   const FleetView& fleet_;
@@ -29,6 +34,7 @@ class GroupMoves {
   std::mt19937_64& random_;
   Ceiling ceiling_;
   Ceiling batch_ceiling_;
+  double highest_fill_ = highest_fill_for_groups(fleet_);
   size_t domains_ = 0;
   int64_t copies_leaving_ = 0;
 };
