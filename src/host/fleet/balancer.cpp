@@ -13,6 +13,7 @@ Instant Balancer::tick(Instant now) {
   std::erase_if(state_.groups, [](const std::weak_ptr<Group>& group) { return group.expired(); });
   if (!state_.watching) return next_round_;
   if (!repairs_.idle()) return next_round_;  // The last round's moves are among them.
+  claimed_ = false;
   moves_ = plan(now);
   std::ranges::shuffle(moves_, state_.random);
   moves_.resize(std::min(moves_.size(), kMovesPerRound));
@@ -70,6 +71,7 @@ bool Balancer::claim_move(const Move& wanted) {
       moves_, [&](const Move& offer) { return offer.from == wanted.from && offer.group == wanted.group; });
   if (move == moves_.end()) return false;
   moves_.erase(move);
+  claimed_ = true;
   return true;
 }
 

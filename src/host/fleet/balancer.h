@@ -18,6 +18,8 @@ class Balancer {
   [[nodiscard]] uint64_t round() const { return round_; }
   [[nodiscard]] std::vector<Move> moves() const;
   [[nodiscard]] bool claim_move(const Move& wanted);
+  // A copy takes room on two donors meanwhile.
+  [[nodiscard]] bool has_moves_under_way() const { return claimed_ && !repairs_.idle(); }
 
   // Under the fleet's lock. Returns when to call again.
   Instant tick(Instant now);
@@ -30,6 +32,7 @@ class Balancer {
   const HostCopies& copies_;
   const RepairThrottle& repairs_;
   std::atomic<uint64_t> round_ = 0;
+  std::atomic<bool> claimed_ = false;  // Any move, since the last were seen to have ended.
   std::vector<Move> moves_;
   Instant next_round_{};
   std::map<DonorIndex, Instant> too_full_since_;

@@ -108,7 +108,11 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   state_.update(asked, view);
   watch.on_heartbeat(asked, *info, header.stamp, now);
   copies.on_heartbeat(asked, *info, header.stamp, now);
-  state_.view[asked].committed_extents = info->committed_extents;
+  // The heartbeat may have overtaken some grants.
+  const uint32_t unseen =
+      std::max<uint32_t>(copies.count_on(asked), info->callers_copies) - info->callers_copies;
+  uint32_t& load = state_.view[asked].committed_extents;
+  load = std::max(info->committed_extents, std::min(load, info->committed_extents + unseen));
   state_.words[asked] = {
       .heartbeat = header.id,
       .directory_digest = info->directory_digest,

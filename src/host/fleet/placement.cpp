@@ -74,13 +74,12 @@ tl::expected<DonorIndex, channel::Refusal> place(const FleetView& fleet, const P
   if (candidates.empty()) {
     return tl::unexpected(reachable ? channel::Refusal::capacity : channel::Refusal::replicas);
   }
+  // No room must be left without a partner. A repair is in too great a hurry.
+  const bool minds_room = !request.other_domains.empty() && request.ceiling.millionths < wire::kFullCeiling;
+  const auto roomiest = minds_room ? domain_with_most_room(fleet, request.ceiling) : std::nullopt;
+  const auto elsewhere = [&](DonorIndex donor) { return fleet[donor].domain != roomiest; };
+  if (!std::ranges::all_of(candidates, elsewhere)) std::erase_if(candidates, elsewhere);
   if (request.preferred) {
-    // Groups fill donors unevenly, and must not leave room that has no partner. A repair is in too great a
-    // hurry.
-    const bool minds_room = !request.other_domains.empty() && request.ceiling.millionths < wire::kFullCeiling;
-    const auto roomiest = minds_room ? domain_with_most_room(fleet, request.ceiling) : std::nullopt;
-    const auto elsewhere = [&](DonorIndex donor) { return fleet[donor].domain != roomiest; };
-    if (!std::ranges::all_of(candidates, elsewhere)) std::erase_if(candidates, elsewhere);
     const auto best = std::ranges::find_first_of(*request.preferred, candidates);
     if (best != request.preferred->end()) return *best;
   }

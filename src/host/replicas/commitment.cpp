@@ -43,6 +43,7 @@ std::optional<Refusal> Commitment::judge(Budget& budget, Instant now) {
   const bool patient =
       fleet_.waited_for_donors(patient_since_.value_or(now), now) < kPatience && !standstill_.too_long();
   if (refused_at_ && !informed_) {
+    if (fleet_.balancer.has_moves_under_way() && now - *refused_at_ < kWaitForMoves) return std::nullopt;
     if (!fleet_.hear_afresh(*refused_at_, Health::down, now) && patient) return std::nullopt;
     informed_ = true;
   }

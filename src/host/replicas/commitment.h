@@ -25,6 +25,8 @@ class Commitment {
   static constexpr Duration kRestWhileDonorsGrow = 100ms;
 
  private:
+  static constexpr Duration kWaitForMoves = 250ms;
+
   void note_comings_and_goings();
   std::optional<channel::Refusal> judge(Budget& budget, Instant now);
   [[nodiscard]] bool choose_groups(Instant now);
