@@ -148,6 +148,8 @@ Options host_options() {
              {"polling-cores", Type::count, "Cores that may spin for replies (default: half of them)"},
              {"scatter-up-to", Type::count,
               "With no more donors than this, spread each process over all of them (default: 8)"},
+             {"group-size", Type::size, "How much of a process shares the same donors, in a larger fleet",
+              "16G"},
              {"no-fence", Type::flag, "For comparison: one shared queue, and an unscheduled link"},
              {"no-damping", Type::flag, "For comparison: quotas follow each epoch's miss curves at once"},
          } +
@@ -204,6 +206,9 @@ Result<host::HostOptions> host_from(const Settings& settings) {
   host->user_reserve_limit_bytes = settings.get_or<uint64_t>("user-reserve-limit", UINT64_MAX);
   host->user_commit_limit_bytes = settings.get_or<uint64_t>("user-commit-limit", UINT64_MAX);
   host->scatters_up_to = settings.get_or<uint64_t>("scatter-up-to", wire::kMostDonorsToScatterOver);
+  const auto group_bytes = required_size(settings, "group-size", kExtentBytes);
+  FARFENCE_TRY(group_bytes);
+  host->group_bytes = *group_bytes;
   host->polling_cores = settings.get_or<uint64_t>("polling-cores", cores_to_spin_on());
   return host;
 }

@@ -110,6 +110,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                              .remembered = members.addresses(wire::Role::donor),
                              .random_seed = random_value<uint64_t>(),
                              .scatters_up_to = options.scatters_up_to,
+                             .group_extents = options.group_bytes / kExtentBytes,
                              .restoring = true,
                              .time_asleep = time_asleep,
                              .wake = [&] { fleet_bell.ring(); }});

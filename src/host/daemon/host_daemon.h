@@ -31,6 +31,7 @@ struct HostOptions {
   uint64_t user_commit_limit_bytes = UINT64_MAX;   // Likewise.
   unsigned polling_cores = 0;
   size_t scatters_up_to = 0;  // See FleetOptions.
+  uint64_t group_bytes = uint64_t{16} << 30;
 };
 
 // Returns only if it cannot start. SIGTERM or SIGINT ends the process, and programs wait for the next daemon.

@@ -22,7 +22,7 @@ struct FleetOptions {
   // time of a repair, but any two deaths then hit most processes. Raise it if that is the lesser evil:
   // journal/groups.md.
   size_t scatters_up_to = wire::kMostDonorsToScatterOver;
-  size_t group_extents = (size_t{16} << 30) / kExtentBytes;  // Models of a fleet scale it down.
+  size_t group_extents = (size_t{16} << 30) / kExtentBytes;
   bool restoring = false;  // Partitions are still to be restored after the first tick.
   // How long the machine has been suspended in all, which the instants that the fleet is told leave out.
   std::function<Duration()> time_asleep = [] { return Duration::zero(); };

@@ -1,5 +1,7 @@
 #include "host/fleet/placer.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -8,6 +10,8 @@ namespace {
 
 constexpr Duration kLoadGoesStale = 500ms;
 constexpr Duration kCutLasts = 30s;
+// With one more, that is 176 GiB, which one donor sends for repair in 8.5 minutes at 10 Gbit/s.
+constexpr size_t kGroupsThatCrowd = 10;
 
 }  // namespace
 
@@ -28,6 +32,25 @@ tl::expected<CopyRef, channel::Refusal> Placer::place_copy(PlacementRequest requ
 std::optional<DonorList> Placer::preferred_by(const Group& group) const {
   const std::lock_guard lock(state_.mutex);
   return state_.keeps_groups_together() ? std::optional(group.preferred()) : std::nullopt;
+}
+
+std::set<std::pair<DonorIndex, DonorIndex>> Placer::crowded_pairs() const {
+  const std::lock_guard lock(state_.mutex);
+  if (!state_.keeps_groups_together()) return {};
+  absl::flat_hash_map<std::pair<DonorIndex, DonorIndex>, size_t> shared;
+  for (const std::weak_ptr<Group>& known : state_.groups) {
+    const SharedGroup group = known.lock();
+    if (!group) continue;
+    for (const Group::Holder& one : group->holders) {
+      for (const Group::Holder& other : group->holders)
+        shared[{one.donor, other.donor}] += &one == &other ? 0 : std::min(one.copies, other.copies);
+    }
+  }
+  std::set<std::pair<DonorIndex, DonorIndex>> crowded;
+  for (const auto& [pair, extents] : shared) {
+    if (extents >= kGroupsThatCrowd * state_.options.group_extents) crowded.insert(pair);
+  }
+  return crowded;
 }
 
 void Placer::note_full(DonorIndex donor, Ceiling ceiling) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "host/fleet/host_copies.h"
 #include "host/fleet/placement.h"
@@ -17,6 +18,9 @@ class Placer {
                                                      Instant now);
   // See PlacementRequest::preferred.
   [[nodiscard]] std::optional<DonorList> preferred_by(const Group& group) const;
+  // The pairs of donors that should get no more of this host's clones, in both orders. If one of a pair dies,
+  // the other is the only source for all that they shared.
+  [[nodiscard]] std::set<std::pair<DonorIndex, DonorIndex>> crowded_pairs() const;
   void note_full(DonorIndex donor, Ceiling ceiling);
   // A donor that cannot fill its copies stays empty, so its load alone would make it the first choice.
   void note_cut(DonorIndex source, DonorIndex target, Instant now);

@@ -14,7 +14,25 @@ constexpr size_t kMovesAtOnce = 16;
 // Gathering the copies again would take the room away, from this fork and from the next.
 constexpr Duration kTimeApart = 1h;
 
+using Pairs = std::set<std::pair<DonorIndex, DonorIndex>>;
+
+std::vector<DonorIndex> partners_of(std::span<const DonorIndex> donors, const Pairs& pairs) {
+  std::vector<DonorIndex> partners;
+  for (const auto& [one, other] : pairs) {
+    if (std::ranges::count(donors, one) != 0) partners.push_back(other);
+  }
+  return partners;
+}
+
 }  // namespace
+
+bool CloneRoom::is_crowded(const ExtentMap& map, const Fleet& fleet) {
+  const Pairs crowded = fleet.placer.crowded_pairs();
+  return !crowded.empty() && std::ranges::any_of(map.totals().by_donors, [&](const auto& counted) {
+    const DonorSet& donors = counted.first;
+    return std::ranges::find_first_of(donors, partners_of(donors, crowded)) != donors.end();
+  });
+}
 
 CloneRoom::CloneRoom(ExtentMap& map, Grants& grants, Fleet& fleet, Claim claim, Standstill& standstill,
                      Instant now)
@@ -86,14 +104,17 @@ bool CloneRoom::plan() {
 
   // One copy of each extent, then the next, so that an extent's moves are far apart.
   planned_.clear();
+  const Pairs crowded = fleet_.placer.crowded_pairs();
   std::map<const Group*, std::optional<DonorList>> preferences;
   for (size_t side = 0; side < map_.wanted(); ++side) {
     for (auto& [extent, donors] : holders) {
-      if (!overfull(donors[side])) continue;
+      std::vector<DonorIndex> barred = partners_of(std::span(donors).first(side), crowded);
+      if (!overfull(donors[side]) && std::ranges::count(barred, donors[side]) == 0) continue;
+      barred.insert(barred.end(), donors.begin(), donors.end());
       const Group& group = map_.groups().of(extent);
       if (!preferences.contains(&group)) preferences[&group] = fleet_.placer.preferred_by(group);
       std::optional<DonorList>& preferred = preferences[&group];
-      PlacementRequest request{.ceiling = ceiling_, .holders = donors, .preferred = preferred};
+      PlacementRequest request{.ceiling = ceiling_, .holders = barred, .preferred = preferred};
       for (const DonorIndex donor : donors) {
         if (donor != donors[side]) request.other_domains.push_back(fleet[donor].domain);
       }

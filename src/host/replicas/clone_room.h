@@ -12,8 +12,11 @@ namespace farfence::host {
 // A clone lies on its original's donor. When one has been refused, this moves originals off the donors that
 // lack room, to others that have it for the original and its clone. The room kept for repair is not used.
 // Nothing moves unless every clone will then fit, by fresh word from every donor that may still answer.
+// They also leave a pair of donors that has more than could be repaired in time, if others have the room.
 class CloneRoom {
  public:
+  [[nodiscard]] static bool is_crowded(const ExtentMap& map, const Fleet& fleet);
+
   CloneRoom(ExtentMap& map, Grants& grants, Fleet& fleet, Claim claim, Standstill& standstill, Instant now);
 
   // Call after every event, and again soon, until it gives the verdict.

@@ -1,6 +1,7 @@
 """In a fleet of many donors, each process lives on two. So two deaths take few programs, and spare the rest."""
 
 import json
+import sys
 
 import store
 from history import Kind
@@ -8,6 +9,17 @@ from local_cluster import MiB, wait_until
 from record import PATIENCE
 from repair.test_lost_pages import lost_pages
 from repair.test_room_for_repair import await_down
+from runs import next_line
+
+FORKER = """
+import mmap, os, signal
+memory = mmap.mmap(-1, 1 << 20, flags=mmap.MAP_PRIVATE)
+memory.write(b"x" * len(memory))
+for _ in range(40):
+    os.fork() or signal.pause()
+print("forked", flush=True)
+signal.pause()
+"""
 
 
 def holders(rig, dead=()):
@@ -83,6 +95,17 @@ def test_a_scattered_process_is_gathered_once_the_fleet_has_grown(make_rig):
     rig.add_donor()
     await_pairs(rig, 1)
     rig.verify()
+
+
+def test_clones_do_not_pile_up_on_one_pair_of_donors(make_rig):
+    """One donor is the only source for a pair's repair. Ten groups crowd it, and the balancer may add a few."""
+    rig = make_rig(donors=16, donor_mib=2048, cache="256M", group_size="4M")
+    assert next_line(rig.start([sys.executable, "-c", FORKER])) == "forked"
+    loads = {donor["name"]: donor["committed_bytes"] for donor in rig.status_of_all_donors()["donors"]}
+    fullest, *others = sorted(loads, key=loads.get, reverse=True)
+    for other in others[:8]:
+        hit = json.loads(rig.cli("at-risk", f"{fullest},{other}", "--json", check=False).stdout)["processes"]
+        assert sum(process["bytes"] for process in hit) <= 24 * 4 * MiB
 
 
 def test_a_full_fleet_that_keeps_room_for_a_rack_repairs_one(make_rig):

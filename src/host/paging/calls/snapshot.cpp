@@ -54,6 +54,8 @@ Snapshot::Snapshot(Context& context, Loader& loader, const Outbox& outbox, Evict
   child_.replicas->record.key = context.replicas.record.key;
   child_.replicas->record.ticket = context.replicas.record.ticket;
   child_.replicas->record.extra_copies = context.replicas.record.extra_copies;
+  if (CloneRoom::is_crowded(context.map, context.fleet))
+    room_.emplace(context.map, context.replicas.grants, context.fleet, claim, repair_wait_.standstill(), now);
 }
 
 Snapshot::~Snapshot() {

@@ -84,7 +84,7 @@ class Snapshot {
   std::vector<UnwrittenPage> unwritten_;
   uint64_t revision_at_cloning_ = 0;
   unsigned refusals_ = 0;
-  std::optional<CloneRoom> room_;  // Being made, after a refusal.
+  std::optional<CloneRoom> room_;  // Being made.
 };
 
 }  // namespace farfence::host
