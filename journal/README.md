@@ -98,7 +98,6 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 |---|---|
 | [replicas](replicas.md) | Two copies, no coordinator, and one repair operation |
 | [scatter](scatter.md) | Copies are scattered over all donors |
-| [groups-await-checks](groups-await-checks.md) | Placement on few pairs of donors is built, and not yet merged |
 | [groups](groups.md) | Each process lives on few pairs of donors |
 | [fleet-table](fleet-table.md) | Donors share one table, and one function gives its room |
 | [rebalancing](rebalancing.md) | Hosts place and move copies without agreeing |

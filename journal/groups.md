@@ -37,16 +37,38 @@ The floor for the hits is one pair in 780, or 0.128%, and eight for 120 GiB. The
 Two donors were destroyed, and just the programs that `at-risk` had named ended: one, against four.
 
 `two_deaths.py costs`, twice each in turn on ten cores: a lone scan read 2,280-2,770 MiB/s, against 1,620-2,780 scattered. The first `fork` of 512 MiB on donors of 640 took 0.6 s, against 0.02, and left the process on five pairs. Later ones were as quick.
-Nine donors with a ceiling of 88 MiB granted all of it in 39 of 40 runs, and in 18 of 20 scattered. The others got 84.
+
+## The last room
+
+A program that allocates until it is refused should get 88 MiB from each of these fleets, and sometimes got 84.
+
+| Fills that fell short, of 40 | Before | After |
+|---|--:|--:|
+| Nine donors in three racks, together | 0 | 0 |
+| The same, scattered | 4 | 0 |
+| Three donors, with groups forced on | 2 | 0 |
+
+Reading the code gave three causes, which were mended together and not measured apart. Scattering could leave the last room in one domain. A heartbeat could overtake a grant, and its answer then understated the load.
+And a move holds room on two donors, so a refusal now waits up to 250 ms for the host's own moves. Another host's moves can still cost an allocation its last few extents.
+
+## Clones
+
+If one donor of a pair dies, the other is the only source for what they shared. Clones can lie only beside their originals, and left at 32 MiB a second, so about 500 GiB of them would have broken the ten minutes.
+Faster moves would only shorten that risk, and a refusal would break programs that run today. So a parent whose pair has ten groups' worth first moves one of its copies, as it does when a donor lacks room.
+By arithmetic, 176 GiB then take 3.4 minutes at 25 Gbit/s, and every tenth `fork` of 16 GiB waits about 20 s while the children live.
 
 ## Details that mattered
 
 - **Room without a partner.** One process would fill pair after pair, and leave the ninth donor empty. So a domain with over half the room gets a copy of every new extent. A property test shows that this fills all that any placement could.
-- **Groups went back and forth.** Filling a new donor of 2 GiB copied 16.5 GiB. Part was the evening out of the start, which the model now lets finish first. And hosts moved groups by loads up to 6 s old, which no donor checked. With both changed it copies 2.0.
+- **Groups went back and forth.** Filling a new donor of 2 GiB copied 16.5 GiB. Hosts moved groups by loads up to 6 s old, which no donor checked. With that check it copied 5.2.
+  They also placed new groups by such loads, so 4% of the data of 1,200 processes that started within 2 s moved again. With fresh loads it copied 2.0-2.8. The best of four donors in place of two gained little more, and would crowd a new donor.
+  Then one copy that slipped under the donor's ceiling brought its whole group along, and the newcomer reached 1.19 times the mean. With the ceiling on the first eight, six seeds copy 2.2-2.4.
+- **Large groups left a donor at 1.2 times the mean,** in a model whose donors hold only three of them. A donor that stays 12% above the mean now has groups broken up, and six seeds stayed within 1.13.
+  In two of them that took the largest processes' hits to 1.2% and 1.8%. Breaking up at once copied 1.3-1.5 times too much in a join, since stale loads understate the mean of a fleet that fills. So it waits 6 s.
 - **Reads took the first slot,** which is the same donor throughout a group. A hash of the extent and the donor now decides.
 
 ## What is left
 
-Processes that start together are placed by stale loads, and so unevenly. When 1,200 start within 2 s, about 4% of what they store moves again. With that, the join above copies 5.2 GiB. Its test bounds the two parts separately.
+Processes that start in the same tenth of a second, or grow only later, are still placed unevenly, and the balancer evens them out.
 
 Splitting busy processes gains less than hoped. Moves ignore how busy the receiving donor is. A process that shrinks keeps its groups until they empty.

@@ -54,7 +54,7 @@ A model that had written none of it compared the tests and the promises with 0.5
 
 ## The miss path, the pools, restarts and groups
 
-A model that had written none of it read each change to an existing test or promise from `86264a3` to `6804fe9`, and those of [placement in groups](groups-await-checks.md), which is not merged. Its own mends are marked †.
+A model that had written none of it read each change to an existing test or promise from `86264a3` to `6804fe9`, and those of [placement in groups](groups.md), before it was merged. Its own mends are marked †.
 
 | Test or promise | Verdict |
 |---|---|

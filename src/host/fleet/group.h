@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "host/state/records.h"
@@ -24,8 +25,8 @@ struct Group {
     int64_t copies = 0;
     bool leaving = false;  // The balancer is moving the group off it.
     // For its first copies, if the balancer has chosen it by a load that may be stale. A refusal ends the
-    // move.
-    Ceiling first_ceiling;
+    // move, so a few copies that slip under it do not bring all the others along.
+    std::optional<Ceiling> first_ceiling;
   };
 
   void count(DonorIndex donor, int change) {

@@ -12,7 +12,15 @@ constexpr double kNearlyWithoutPartner = 0.45;
 
 void call_off_move(Group& group) {
   std::erase_if(group.holders, [](const Group::Holder& holder) { return holder.copies == 0; });
-  for (Group::Holder& holder : group.holders) holder.leaving = false;
+  for (Group::Holder& holder : group.holders) holder = {holder.donor, holder.copies};
+}
+
+// Only between rounds, since a copy is counted before it is granted.
+void lift_first_ceilings(Group& group) {
+  for (Group::Holder& holder : group.holders) {
+    if (std::cmp_greater_equal(holder.copies, std::min(kMovesPerRound, group.extents / 2 + 1)))
+      holder.first_ceiling.reset();
+  }
 }
 
 }  // namespace
@@ -113,13 +121,14 @@ void GroupMoves::leave(Group& group, DonorIndex from, DonorIndex to, Ceiling cei
 std::vector<Move> GroupMoves::gather() {
   std::vector<Move> moves;
   for (const SharedGroup& group : groups_) {
+    lift_first_ceilings(*group);
     const DonorList to = donors_to_gather_on(*group);
     if (to.empty()) {
       call_off_move(*group);
       continue;
     }
-    const auto newcomer = std::ranges::find(group->holders, 0, &Group::Holder::copies);
-    const Ceiling ceiling = newcomer != group->holders.end() ? newcomer->first_ceiling : ceiling_;
+    Ceiling ceiling = ceiling_;
+    for (const Group::Holder& holder : group->holders) ceiling = holder.first_ceiling.value_or(ceiling);
     for (const Group::Holder& holder : group->holders) {
       if (std::ranges::count(to, holder.donor) != 0) continue;
       if (!holder.leaving && should_stay_apart(*group, holder, to)) continue;
@@ -151,7 +160,7 @@ DonorList GroupMoves::donors_to_gather_on(const Group& group) const {
     const Group::Holder& holder = *std::ranges::find(group.holders, index, &Group::Holder::donor);
     if (!donor.up() || donor.ailing() || donor.draining) continue;
     if (std::cmp_less(holder.copies + room_on(donor, ceiling_), group.extents)) continue;
-    if (holder.copies == 0 && !has_room(donor, holder.first_ceiling)) continue;
+    if (holder.first_ceiling && !has_room(donor, *holder.first_ceiling)) continue;
     const auto shares_domain = [&](DonorIndex other) { return fleet_[other].domain == donor.domain; };
     if (std::ranges::none_of(chosen, shares_domain)) chosen.push_back(index);
     if (chosen.size() == group.copies) return chosen;
