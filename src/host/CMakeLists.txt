@@ -78,6 +78,7 @@ add_library(farfence_host STATIC
   daemon/door/handshake.cpp
   daemon/host_daemon.cpp
   daemon/local_memory.cpp
+  daemon/java_options.cpp
   daemon/pool_threads.cpp
   daemon/wait_watch.cpp
   daemon/processes/admission.cpp

@@ -38,6 +38,7 @@ def shell(rig, name, nobody=False, popen=None, **terms):
 def terms_of(rig, name):
     """Its reservation and limit in MiB, and its class."""
     run = json.loads(rig.cli("explain", name, "--json").stdout)
+    assert "ended_seconds_ago" not in run, f"{name} has ended"
     return run["reserved_bytes"] / MiB, run["limit_bytes"] / MiB, run["class"]
 
 

@@ -6,16 +6,12 @@
 #include <filesystem>
 #include <fstream>
 
+#include "base/processor_time.h"
 #include "bench/harness/process.h"
 
 namespace farfence::bench {
 
-std::optional<Duration> CpuUse::of_all_threads(pid_t pid) {
-  clockid_t clock = 0;
-  timespec time{};
-  if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &time) != 0) return std::nullopt;
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
+std::optional<Duration> CpuUse::of_all_threads(pid_t pid) { return processor_time_of(pid); }
 
 std::optional<Duration> CpuUse::of_added_threads(pid_t pid) {
   std::optional<Duration> total;

@@ -2,7 +2,10 @@ add_library(farfence_cache STATIC
   account.cpp
   cache.cpp
   control/controller.cpp
+  control/outlook.cpp
   control/steering.cpp
+  control/steering_explain.cpp
+  control/turns.cpp
   curve/curve.cpp
   curve/gauge.cpp
   curve/miss_curve.cpp

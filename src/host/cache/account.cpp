@@ -76,6 +76,7 @@ void Account::report(const FrameUsage& usage) {
   member_.notice.mapped.store(usage.mapped, std::memory_order_relaxed);
   member_.notice.stuck.store(usage.stuck, std::memory_order_relaxed);
   member_.notice.in_outbox.store(usage.in_outbox, std::memory_order_relaxed);
+  gauge_.set_written(usage.written);
   total_admitted_.store(usage.total_admitted, std::memory_order_relaxed);
   total_written_.store(usage.total_written, std::memory_order_relaxed);
   total_misses_.store(usage.total_misses, std::memory_order_relaxed);

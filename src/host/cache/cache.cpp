@@ -14,7 +14,7 @@ constexpr Duration kQuietTick = 50ms;
 struct Parts {
   explicit Parts(const CacheOptions& options)
       : books{.ledger = Ledger(options.bytes / kPageBytes, options.fence)},
-        steering(books, options.damping ? Damping() : Damping::none()) {}
+        steering(books, options.damping ? Damping() : Damping::none(), options.processor_time) {}
 
   LockedLedger books;
   std::mutex steering_mutex;
@@ -226,6 +226,11 @@ class HostCache final : public Cache {
     const uint64_t frames = spare();
     lock.lock();
     parts_.books.ledger.displace_stopped_jobs(frames);
+  }
+
+  nlohmann::json explain_ended(const std::function<bool(std::string_view name)>& is_wanted) override {
+    const std::scoped_lock lock(parts_.steering_mutex);
+    return parts_.steering.explain_ended(is_wanted);
   }
 
   Instant tick(Instant now) override {

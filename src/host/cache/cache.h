@@ -31,6 +31,7 @@ struct CacheOptions {
   bool fence = true;  // Without it, all partitions share one first-in-first-out queue.
   std::vector<StandingReservation> standing;
   bool damping = true;  // Without it, quotas follow each epoch's curves at once. For comparison.
+  std::function<Duration(int pid)> processor_time = [](int) { return Duration(); };
 };
 
 // Whoever opens a run.
@@ -140,6 +141,9 @@ class Cache {
   // If a service is short of its quota, what stopped batch runs fail to give up becomes their debt. As with
   // `displace_neighbours`, the host must have the memory. `spare` is asked only then.
   virtual void displace_stopped_jobs(const std::function<uint64_t()>& spare) = 0;
+  // As CacheRun::explain, for the last such run that ended. Null if none is remembered.
+  [[nodiscard]] virtual nlohmann::json explain_ended(
+      const std::function<bool(std::string_view name)>& is_wanted) = 0;
   // Runs the controller, and returns when to call again.
   virtual Instant tick(Instant now) = 0;
   // No quota changes during `read`. Faults may wait for it, so it must take no lock.

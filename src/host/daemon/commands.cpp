@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/release.h"
+#include "host/daemon/java_options.h"
 #include "host/daemon/local_memory.h"
 #include "net/address.h"
 
@@ -195,6 +196,10 @@ Json Commands::operator()(const Json& request) const {
   auto runs = runs_.all();
   std::erase_if(runs,
                 [&](const auto& run) { return admin::as_sent(runs_.spec_of(*run).name.view()) != name; });
+  if (runs.empty() && command == "explain") {
+    Json ended = cache_.explain_ended([&](std::string_view other) { return admin::as_sent(other) == name; });
+    if (!ended.is_null()) return ended;
+  }
   if (runs.empty())
     return admin::error(fmt::format("there is no run named '{}'; `farfence top` lists them", name));
   if (runs.size() > 1)
@@ -285,6 +290,9 @@ Json Commands::status() const {
 Json Commands::explain(const Run& run) const {
   Json answer = run.cache->explain();
   answer["headroom_bytes"] = runs_.spec_of(run).headroom_bytes;
+  answer["untuned_jvm"] = std::ranges::any_of(processes_.census().living, [&](const auto& process) {
+    return process->origin().run.get() == &run && is_untuned_jvm(process->pid());
+  });
   answer["paging_bits_per_second"] = runs_.spec_of(run).paging_bits_per_second;
   answer["compress"] = run.terms.compress.load();
   return answer;

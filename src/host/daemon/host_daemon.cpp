@@ -8,6 +8,7 @@
 
 #include "admin/server.h"
 #include "base/log_writer.h"
+#include "base/processor_time.h"
 #include "base/scheduling.h"
 #include "base/stop_signals.h"
 #include "base/thread_room.h"
@@ -214,7 +215,9 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
   start_log_writer();
   const absl::Cleanup before_the_last_word = [] { await_log(); };
   claim_resources();
-  const auto cache = Cache::create(options.cache);
+  CacheOptions cache_options = options.cache;
+  cache_options.processor_time = [](int pid) { return processor_time_of(pid).value_or(Duration()); };
+  const auto cache = Cache::create(cache_options);
   FARFENCE_TRY(cache);
   const auto state = StateDir::open({options.identity_dir, options.state_dir, options.listen});
   FARFENCE_TRY(state);

@@ -409,6 +409,7 @@ void Partition::publish(Instant now) {
   context_.usage.in_outbox = context_.table.count(PageState::outbox);
   context_.usage.locked = context_.channel.locked_pages;
   context_.usage.total_written = context_.write_protect_faults;
+  context_.usage.written = context_.table.written_pages();
   context_.frames.report(context_.usage);
   context_.review_scanning();
   scans_beside_a_service_.set(context_.scanning && context_.link.urgent_reads_about(now));

@@ -21,6 +21,11 @@ from users import NOBODY, as_nobody
 __all__ = ["make_cgroup"]
 
 
+def has_ended(rig, name):
+    result = rig.cli("explain", name, "--json", check=False)
+    return result.returncode == 1 or "ended_seconds_ago" in result.stdout
+
+
 @pytest.fixture
 def cgroup():
     """Name it before the rig, so that it outlasts the programs."""
@@ -144,7 +149,7 @@ def test_a_child_that_attaches_after_its_run_has_ended_has_the_terms_that_set_ga
         environment = dict(each.split("=", 1) for each in variables.read().split("\0") if each)
     tell(founder, "exit")
     founder.wait()
-    wait_until(lambda: rig.cli("explain", "job", check=False).returncode != 0, what="the run to end")
+    wait_until(lambda: has_ended(rig, "job"), what="the run to end")
     assert ask(rig.spawn(["/bin/cat"], env=environment), "served") == "served"
     assert terms_of(rig, "job")[1] == 32
 
@@ -185,7 +190,7 @@ def test_random_steps_of_operators_leave_every_runs_terms_as_they_were_granted(m
     def end(name):
         runs.pop(name).kill()
         del expected[name]
-        wait_until(lambda: rig.cli("explain", name, check=False).returncode == 1)
+        wait_until(lambda: has_ended(rig, name))
 
     for _ in range(40):
         name = dice.choice(["graph", "a", "b", "c"])

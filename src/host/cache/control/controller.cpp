@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/geometry.h"
+#include "host/cache/control/turns.h"
 #include "host/cache/ledger/plan.h"
 
 namespace farfence::host {
@@ -16,6 +17,9 @@ constexpr double kFloorSpeedUp = 0.02;
 constexpr double kFloorMissesSaved = 0.15;
 // While a service uses more than its fair share, the shares of batch runs are made of its pages.
 constexpr double kMissesSavedAtAServicesCost = 1;
+// Shares of a service's touches. Both leave its p99 a hit.
+constexpr double kMissesOfAShortService = 0.005;
+constexpr double kMissesOnUnusedFrames = 0.001;
 constexpr double kFloorHysteresis = 1.5;
 constexpr double kLeastGainPerShare = 0.001;
 // A new run's curve is rough, so its first moves may be undone freely.
@@ -25,14 +29,32 @@ constexpr size_t kMovesRemembered = 8;
 
 double as_size(uint64_t frames) { return static_cast<double>(frames); }
 
+bool worth_it(double gain) { return gain * kUnitsPerShare > kLeastGainPerShare; }
+
+bool can_grow(const Tenant& tenant) {
+  return !tenant.turn && tenant.quota < std::min(tenant.limit, tenant.usable);
+}
+
+// Whether it is a service that would miss over this share of its touches with these frames. Its pace plays no
+// part, as its slowest requests are just as slow when it has few.
+bool would_miss(const Tenant& tenant, uint64_t frames, double share) {
+  return frames < tenant.in_use && tenant.stall.at(as_size(frames)) > share * tenant.stall.at(0);
+}
+
+bool is_short(const Tenant& tenant) { return would_miss(tenant, tenant.quota, kMissesOfAShortService); }
+
+bool uses_last(const Tenant& tenant, uint64_t frames) {
+  return would_miss(tenant, minus_or_zero(tenant.quota, frames), kMissesOnUnusedFrames);
+}
+
 // The tenant with the lowest score among those that qualify, or null.
 template <typename Qualifies, typename Score>
 Tenant* lowest(std::span<Tenant* const> tenants, Qualifies&& qualifies, Score&& score) {
   Tenant* best = nullptr;
-  double best_score = 0;
+  std::invoke_result_t<Score, const Tenant&> best_score{};
   for (Tenant* tenant : tenants) {
     if (!qualifies(*tenant)) continue;
-    const double own = score(*tenant);
+    const auto own = score(*tenant);
     if (best != nullptr && own >= best_score) continue;
     best = tenant;
     best_score = own;
@@ -40,16 +62,29 @@ Tenant* lowest(std::span<Tenant* const> tenants, Qualifies&& qualifies, Score&& 
   return best;
 }
 
-// The least quota above which no frame of the fair share is worth `strictness` times the usual amount.
-uint64_t floor_for(const Tenant& tenant, double misses_saved, double strictness, uint64_t unit) {
-  uint64_t floor = tenant.fair_share;
-  for (; floor > tenant.least; floor -= std::min(unit, floor - tenant.least)) {
-    const double stall = tenant.stall.at(as_size(floor));
-    const double saved = tenant.stall.at(as_size(minus_or_zero(floor, unit))) - stall;
-    const double needed = std::max(kFloorSpeedUp * (1 + stall), misses_saved * stall);
-    if (saved * as_size(tenant.fair_share) / as_size(unit) > strictness * needed) break;
-  }
-  return floor;
+// The least quota above which no frame of the fair share is worth enough by this curve. It stays `present`
+// unless that is clearly wrong.
+uint64_t floor_for(const Tenant& tenant, const Curve& curve, double misses_saved, uint64_t present,
+                   uint64_t unit) {
+  const auto at = [&](double strictness) {
+    uint64_t floor = tenant.fair_share;
+    for (; floor > tenant.least; floor -= std::min(unit, floor - tenant.least)) {
+      const double stall = curve.at(as_size(floor));
+      const double saved = curve.at(as_size(minus_or_zero(floor, unit))) - stall;
+      const double needed = std::max(kFloorSpeedUp * (1 + stall), misses_saved * stall);
+      if (saved * as_size(tenant.fair_share) / as_size(unit) > strictness * needed) break;
+    }
+    return floor;
+  };
+  return std::clamp(present, at(kFloorHysteresis), at(1 / kFloorHysteresis));
+}
+
+// Far from a job's size, its curve is a guess. So it gets a step at a time, and is measured again at each.
+// While it takes turns, what it had shown before stands.
+uint64_t proven_by(const Tenant& job, uint64_t unit) {
+  if (job.turn) return std::min(job.proven, job.fair_share);
+  return std::min(floor_for(job, job.evidence.hull(), kMissesSavedAtAServicesCost, job.proven, unit),
+                  job.usable);
 }
 
 // Larger caches take longer to refill, so they move more slowly.
@@ -75,33 +110,44 @@ void Controller::step(std::span<Tenant* const> tenants, uint64_t frames, Instant
   tenants_ = tenants;
   now_ = now;
   unit_ = std::max<uint64_t>(16, frames_ / tenants.size() / kUnitsPerShare);
-  uint64_t assigned = 0;
   for (Tenant* tenant : tenants) {
     ++tenant->epochs;
     update_curves(*tenant);
     tenant->limit = std::max(tenant->limit, tenant->least);
-    if (tenant->scanning) {
+    if (tenant->scanning && !tenant->turn) {
       tenant->limit = tenant->least;  // So it takes nothing from the others' fair shares either.
       move(*tenant, -1, minus_or_zero(tenant->quota, tenant->limit), Reason::scan);
     }
     tenant->quota = tenant->quota_at_epoch_start = std::clamp(tenant->quota, tenant->least, tenant->limit);
-    assigned += tenant->quota;
   }
   update_floors();
+  follow_turns();
+  uint64_t assigned = 0;
+  for (const Tenant* tenant : tenants) assigned += tenant->quota;
   if (assigned > frames_) std::ignore = take_from_cheapest(assigned - frames_, Reason::overdrawn);
   fill_floors();
-  trade();
+  hand_out_spare_frames();
+
+  const auto is_job = [](const Tenant& t) { return !t.latency; };
+  trade(is_short, is_job, Reason::service);
+  trade(&Tenant::latency, [](const Tenant&) { return true; }, Reason::utility);
+  trade(is_job, [&](const Tenant& t) { return !uses_last(t, unit_); }, Reason::utility);
 }
 
 void Controller::update_curves(Tenant& tenant) const {
-  tenant.smoothed = Curve::tabulate(sizes_, [&](double size) {
-    return std::lerp(tenant.smoothed.at(size), tenant.measured.at(size), damping_.smoothing_gain);
-  });
+  const auto smooth = [&](const Curve& before, const Curve& latest) {
+    return Curve::tabulate(sizes_, [&](double size) {
+      return std::lerp(before.at(size), latest.at(size), damping_.smoothing_gain);
+    });
+  };
+  tenant.smoothed = smooth(tenant.smoothed, tenant.measured);
+  tenant.evidence = smooth(tenant.evidence, tenant.witnessed);
   tenant.stall = tenant.smoothed.hull();
   // The logarithm keeps a process from winning frames merely by missing fast.
   const double weight = tenant.latency ? kLatencyWeight : 1;
-  tenant.cost =
-      Curve::tabulate(sizes_, [&](double size) { return weight * std::log1p(tenant.stall.at(size)); }).hull();
+  tenant.cost = Curve::tabulate(sizes_, [&](double size) {
+                  return weight * std::log1p(tenant.stall.at(size) * tenant.correction);
+                }).hull();
 }
 
 void Controller::update_floors() {
@@ -112,12 +158,22 @@ void Controller::update_floors() {
   const bool service_would_pay =
       std::ranges::any_of(tenants_, [](const Tenant* t) { return t->in_use > t->fair_share; });
   for (Tenant* tenant : tenants_) {
-    const bool must_prove = service_would_pay && !tenant->latency;
-    const double saved = must_prove ? kMissesSavedAtAServicesCost : kFloorMissesSaved;
-    tenant->floor = std::clamp(tenant->floor, floor_for(*tenant, saved, kFloorHysteresis, unit_),
-                               floor_for(*tenant, saved, 1 / kFloorHysteresis, unit_));
-    // Far above its size, a curve is a guess. So it gets a step at a time, and is measured again at each.
-    if (must_prove) tenant->floor = std::min(tenant->floor, std::max(tenant->least, tenant->usable));
+    tenant->floor = floor_for(*tenant, tenant->stall, kFloorMissesSaved, tenant->floor, unit_);
+    if (tenant->latency) continue;
+    tenant->proven = std::max(tenant->least, proven_by(*tenant, unit_));
+    if (service_would_pay) tenant->floor = tenant->proven;
+  }
+}
+
+void Controller::follow_turns() {
+  arrange_turns(tenants_, frames_, now_);
+  for (Tenant* tenant : tenants_) {
+    if (!tenant->turn) continue;
+    tenant->floor = tenant->turn->frames;
+    move(*tenant, -1, minus_or_zero(tenant->quota, tenant->floor), Reason::turn);
+  }
+  for (Tenant* tenant : tenants_) {
+    if (tenant->turn) move(*tenant, +1, std::min(spare(), tenant->floor - tenant->quota), Reason::turn);
   }
 }
 
@@ -129,31 +185,36 @@ void Controller::fill_floors() {
   }
 }
 
-void Controller::trade() {
-  const auto can_grow = [&](const Tenant& t) { return t.quota < std::min(t.limit, t.usable); };
-  const auto worth_it = [](double gain) { return gain * kUnitsPerShare > kLeastGainPerShare; };
+void Controller::hand_out_spare_frames() {
+  const auto wants = [&](const Tenant& t) { return can_grow(t) && (is_short(t) || worth_it(gain(t))); };
   while (spare() > 0) {
-    Tenant* gainer = lowest(tenants_, can_grow, [&](const Tenant& t) { return -gain(t); });
-    if (gainer == nullptr || !worth_it(gain(*gainer))) break;
+    Tenant* gainer =
+        lowest(tenants_, wants, [&](const Tenant& t) { return std::pair(!is_short(t), -gain(t)); });
+    if (gainer == nullptr) return;
     move(*gainer, +1, std::min({spare(), unit_, gainer->limit - gainer->quota}), Reason::spare);
   }
+}
 
-  const auto offer = [&](const Tenant& t) { return gain(t) / reluctance(t, +1); };
-  const auto price = [&](const Tenant& t) { return loss(t) * reluctance(t, -1); };
+void Controller::trade(const Party& buyers, const Party& sellers, Reason reason) {
   while (true) {
     Tenant* gainer = lowest(
-        tenants_, [&](const Tenant& t) { return can_grow(t) && may_move(t, +1); },
-        [&](const Tenant& t) { return -offer(t); });
+        tenants_,
+        [&](const Tenant& t) { return buyers(t) && can_grow(t) && has_step_left(t, +1) && !is_held(t, +1); },
+        [&](const Tenant& t) { return -gain(t) / reluctance(t, +1); });
     Tenant* loser = lowest(
         tenants_,
-        [&](const Tenant& t) { return &t != gainer && t.quota >= t.floor + unit_ && may_move(t, -1); },
-        price);
-    if (gainer == nullptr || loser == nullptr ||
-        !worth_it(offer(*gainer) - damping_.hysteresis * price(*loser)))
-      return;
+        [&](const Tenant& t) {
+          return &t != gainer && t.quota >= t.floor + unit_ && has_step_left(t, -1) &&
+                 (reason == Reason::service || !is_held(t, -1)) && sellers(t);
+        },
+        [&](const Tenant& t) { return loss(t) * reluctance(t, -1); });
+    if (gainer == nullptr || loser == nullptr) return;
+    const double offer = gain(*gainer) / reluctance(*gainer, +1);
+    const double price = loss(*loser) * reluctance(*loser, -1);
+    if (reason == Reason::utility && !worth_it(offer - damping_.hysteresis * price)) return;
     const uint64_t frames = std::min(unit_, gainer->limit - gainer->quota);
-    move(*loser, -1, frames, Reason::utility);
-    move(*gainer, +1, frames, Reason::utility);
+    move(*loser, -1, frames, reason);
+    move(*gainer, +1, frames, reason);
   }
 }
 
@@ -177,11 +238,14 @@ double Controller::reluctance(const Tenant& tenant, int direction) const {
   return now_ - tenant.last_move < damping_.reversal_memory ? damping_.reversal_hysteresis : 1;
 }
 
-bool Controller::may_move(const Tenant& tenant, int direction) const {
-  if (tenant.was_turned_early && now_ < tenant.held_until) return false;
+bool Controller::is_held(const Tenant& tenant, int direction) const {
+  return now_ < tenant.held_until && (tenant.was_turned_early || tenant.direction == -direction);
+}
+
+bool Controller::has_step_left(const Tenant& tenant, int direction) const {
   const double moved = (as_size(tenant.quota) - as_size(tenant.quota_at_epoch_start)) * direction;
   const double most = damping_.step * as_size(std::max(tenant.quota_at_epoch_start, unit_ * kUnitsPerShare));
-  return moved >= 0 && moved < most && reluctance(tenant, direction) < kHeldReluctance;
+  return moved >= 0 && moved < most;
 }
 
 // Returns how many frames could be had without taking anyone below their floor.
@@ -190,7 +254,9 @@ uint64_t Controller::take_from_cheapest(uint64_t frames, Reason reason) {
   while (taken < frames) {
     Tenant* loser = lowest(
         tenants_, [](const Tenant& t) { return t.quota > t.floor; },
-        [&](const Tenant& t) { return (loss(t) + 1e-6) * reluctance(t, -1); });
+        [&](const Tenant& t) {
+          return std::pair(uses_last(t, unit_), (loss(t) + 1e-6) * reluctance(t, -1));
+        });
     if (loser == nullptr) break;
     const uint64_t part = std::min({unit_, frames - taken, loser->quota - loser->floor});
     move(*loser, -1, part, reason);

@@ -1,7 +1,6 @@
 #include "host/cache/control/steering.h"
 
-#include <nlohmann/json.hpp>
-#include <set>
+#include <cmath>
 #include <utility>
 
 #include "host/cache/ledger/plan.h"
@@ -10,67 +9,55 @@ namespace farfence::host {
 namespace {
 
 constexpr int kEpochsRemembered = 40;
+constexpr size_t kEndedRunsRemembered = 256;
 constexpr double kMissesRemembered = 100'000;
-// Threads are not counted: a process is taken to have as many as keep it running for this part of its stalls.
+// A process is taken to have at least as many threads as keep it running for this part of its stalls.
 constexpr double kLeastRunningPerStall = 0.25;
+// The daemon does not time the fault, the thread's waking, or the eviction that follows.
+constexpr double kSpinningWaitPerTimedWait = 2;
+constexpr double kSleepingWaitPerTimedWait = 3;
 
-Behaviour behaviour_of(const SteeredRun& steered) {
-  const auto largest = std::ranges::max_element(steered.accounts, {}, &Account::allowance);
-  return largest == steered.accounts.end() ? Behaviour::filling : (*largest)->gauge().behaviour();
-}
-
-const char* describe(Behaviour behaviour) {
-  switch (behaviour) {
-    case Behaviour::reusing:
-      return "reusing";
-    case Behaviour::filling:
-      return "starting";
-    case Behaviour::scanning:
-      return "scanning";
-    case Behaviour::idle:
-      break;
-  }
-  return "idle";
-}
-
-const char* describe(const QuotaMove& move) {
-  const bool grew = move.to > move.from;
-  switch (move.reason) {
-    case Reason::spare:
-      return "it could use frames that no other run needed";
-    case Reason::scan:
-      return "it is scanning, and needs only a read-ahead window";
-    case Reason::floor:
-      return grew ? "it was slowed below its fair share" : "another run was slowed below its fair share";
-    case Reason::utility:
-      return grew ? "the frames save it more time than they cost another run"
-                  : "the frames save another run more time than they cost this one";
-    case Reason::overdrawn:
-      break;
-  }
-  return "a reservation or a new run needed room";
+// A reservation makes even a scan a service, so it also takes the place of trust in new memory.
+Gauge::Trust trust_in(const RunEntry& run, const Tenant& tenant) {
+  if (tenant.turn) return {tenant.quota, tenant.quota, tenant.quota};
+  if (!run.latency()) return {};
+  return {.buffers = tenant.fair_share, .filled = run.is_unreserved_service() ? tenant.fair_share : 0};
 }
 
 }  // namespace
 
-Steering::Steering(LockedLedger& books, const Damping& damping)
-    : books_(books), controller_(books.ledger.frames(), damping) {}
+Behaviour SteeredRun::behaviour() const {
+  const auto largest = std::ranges::max_element(accounts, {}, &Account::allowance);
+  return largest == accounts.end() ? Behaviour::filling : (*largest)->gauge().behaviour();
+}
+
+Steering::Steering(LockedLedger& books, const Damping& damping, ProcessorClock processor_clock)
+    : books_(books),
+      controller_(books.ledger.frames(), damping),
+      processor_clock_(std::move(processor_clock)) {}
 
 void Steering::remove(const SteeredRun& run) {
-  runs_.remove_if([&](const SteeredRun& other) { return &other == &run; });
+  const auto steered = std::ranges::find_if(runs_, [&](const SteeredRun& other) { return &other == &run; });
+  steered->run = nullptr;
+  steered->ended = now_;
+  ended_.splice(ended_.begin(), runs_, steered);
+  if (steered->outlook.peak_frames() == 0) return ended_.pop_front();
+  ended_.remove_if(
+      [&](const SteeredRun& other) { return &other != &run && other.terms.name == run.terms.name; });
+  if (ended_.size() > kEndedRunsRemembered) ended_.pop_back();
 }
 
 bool Steering::tick(Instant now) {
   now_ = now;
   if (books_.ledger.fenced()) {
     for (const SteeredRun& steered : runs_) {
-      const uint64_t on_trust = steered.is_trusted ? steered.tenant.fair_share : 0;
-      for (Account* account : steered.accounts) account->gauge().classify(now, on_trust);
+      for (Account* account : steered.accounts) account->gauge().classify(now, steered.trust);
     }
     if (now - epoch_start_ >= controller_.epoch()) end_epoch(now);
   }
   const std::scoped_lock lock(books_.mutex);
-  for (const SteeredRun& steered : runs_) {
+  for (SteeredRun& steered : runs_) {
+    steered.trust = trust_in(*steered.run, steered.tenant);
     steered.run->quota = steered.tenant.quota;
     steered.run->fair_share = steered.tenant.fair_share;
     for (Account* account : steered.accounts) account->update_member();
@@ -83,8 +70,7 @@ void Steering::end_epoch(Instant now) {
   const std::vector<uint64_t> counted = update_miss_time();
   std::vector<Tenant*> tenants;
   for (SteeredRun& steered : runs_) {
-    const double gauged = measure(steered, now) * to_seconds(elapsed);
-    steered.recent.add(elapsed, static_cast<double>(counted[tenants.size()]), gauged);
+    measure(steered, counted[tenants.size()], elapsed);
     tenants.push_back(&steered.tenant);
   }
   controller_.step(tenants, read_terms(), now);
@@ -110,29 +96,62 @@ std::vector<uint64_t> Steering::update_miss_time() {
 }
 
 // A run's processes are taken to grow and shrink in proportion.
-double Steering::measure(SteeredRun& steered, Instant now) {
-  std::vector<std::pair<Curve, double>> processes;
+void Steering::measure(SteeredRun& steered, uint64_t counted_misses, Duration elapsed) {
+  std::vector<std::pair<Gauge::Reading, double>> processes;
   double pages = 0;
   double stall = 0;
   double in_passing = 0;
+  uint64_t whole = 0;
   for (Account* account : steered.accounts) {
     Gauge& gauge = account->gauge();
-    processes.emplace_back(gauge.read(now, kEpochsRemembered * controller_.epoch()),
+    processes.emplace_back(gauge.read(now_, kEpochsRemembered * controller_.epoch()),
                            gauge.valued_pages() + 1);
     pages += processes.back().second;
     in_passing += static_cast<double>(gauge.passing_frames());
+    whole += with_slack(gauge.written_pages());
     stall += gauge.miss_rate() * seconds_per_miss_;
   }
   const double unstalled = std::max(1 - stall, kLeastRunningPerStall * stall);
   steered.unstalled = std::lerp(steered.unstalled, unstalled, 0.1);
-  steered.tenant.measured = Curve::tabulate(controller_.sizes(), [&](double frames) {
-    const double mapped =
-        frames - in_passing - static_cast<double>(eviction_slack(static_cast<uint64_t>(frames)));
-    double misses = 0;
-    for (const auto& [curve, own_pages] : processes) misses += curve.at(mapped * own_pages / pages);
-    return misses * seconds_per_miss_ / unstalled;
-  });
-  return stall / seconds_per_miss_;
+  const auto sum_of = [&](Curve Gauge::Reading::* curve) {
+    return Curve::tabulate(controller_.sizes(), [&](double frames) {
+      const double mapped =
+          frames - in_passing - static_cast<double>(eviction_slack(static_cast<uint64_t>(frames)));
+      double misses = 0;
+      for (const auto& [reading, own_pages] : processes)
+        misses += (reading.*curve).at(mapped * own_pages / pages);
+      return misses * seconds_per_miss_ / unstalled;
+    });
+  };
+  steered.tenant.measured = sum_of(&Gauge::Reading::presumed);
+  steered.tenant.witnessed = sum_of(&Gauge::Reading::witnessed);
+  steered.tenant.whole =
+      std::max(static_cast<double>(whole), steered.tenant.whole * (1 - 1.0 / kEpochsRemembered));
+  steered.tenant.stall_now = stall / unstalled;
+  measure_slowdown(steered,
+                   {.length = elapsed,
+                    .counted = static_cast<double>(counted_misses),
+                    .gauged = stall / seconds_per_miss_ * to_seconds(elapsed)},
+                   steered.tenant.measured.hull().times(unstalled / seconds_per_miss_));
+}
+
+void Steering::measure_slowdown(SteeredRun& steered, Outlook::Epoch epoch, const Curve& misses) {
+  const double seconds = to_seconds(epoch.length);
+  const double stall = epoch.gauged * seconds_per_miss_ / seconds;
+  const double whole_wait = steered.tenant.latency ? kSpinningWaitPerTimedWait : kSleepingWaitPerTimedWait;
+  // Faults and spinning use the processor too, for about as long as the daemon times.
+  const double cores = to_seconds(steered.processor_use.take(processor_clock_, steered.pids)) / seconds;
+  const double running = std::max({1 - whole_wait * stall, cores - stall, kLeastRunningPerStall * stall});
+  steered.running = std::lerp(steered.running, running, 0.1);
+  steered.waiting = std::lerp(steered.waiting, whole_wait * stall, 0.1);
+  steered.tenant.slowed = steered.waiting / steered.running;
+  steered.tenant.correction = whole_wait * steered.unstalled / steered.running;
+
+  for (const Account* account : steered.accounts) epoch.frames += account->allowance();
+  epoch.whole = steered.tenant.whole;
+  epoch.seconds_per_miss = whole_wait * seconds_per_miss_;
+  epoch.running = running;
+  steered.outlook.add(epoch, misses, controller_.sizes());
 }
 
 uint64_t Steering::read_terms() {
@@ -144,7 +163,10 @@ uint64_t Steering::read_terms() {
     uint64_t demand = 0;
     uint64_t valued = 0;
     uint64_t pins = 0;
+    steered.terms = SteeredRun::Terms::of(run);
+    steered.pids.clear();
     for (const Member& member : run.members) {
+      if (member.pid > 0) steered.pids.push_back(member.pid);
       demand += member.demand;
       valued += member.valued;
       pins += member.pins;
@@ -155,9 +177,9 @@ uint64_t Steering::read_terms() {
     uint64_t in_use = 0;
     for (const Account* account : steered.accounts) in_use += account->pages_in_use();
     steered.tenant.in_use = in_use == 0 ? 0 : std::min(demand, with_room_to_grow(in_use, window));
-    steered.tenant.scanning = behaviour_of(steered) == Behaviour::scanning && valued + pins < 2 * window;
+    steered.tenant.scanning = steered.behaviour() == Behaviour::scanning && valued + pins < 2 * window;
     steered.tenant.latency = run.latency();
-    steered.is_trusted = run.is_unreserved_service();
+    steered.tenant.held = run.allowance;
   }
   uint64_t frames = books_.ledger.frames();
   for (const RunEntry& run : books_.ledger.runs()) frames -= run.open ? 0 : with_slack(run.reservation);
@@ -174,54 +196,6 @@ void Steering::schedule_probes(Duration elapsed) {
       if (account->gauge().schedule_probes(elapsed, contested)) account->member().wake();
     }
   }
-}
-
-// Every other size that the controller compares, and the quota.
-nlohmann::json Steering::describe_curve(const SteeredRun& steered, uint64_t quota) const {
-  std::set<uint64_t> shown{quota};
-  const std::span<const double> sizes = controller_.sizes();
-  for (size_t i = (sizes.size() - 1) % 2; i < sizes.size(); i += 2)
-    shown.insert(static_cast<uint64_t>(sizes[i]));
-  const double stall_per_miss = seconds_per_miss_ / steered.unstalled;
-  const auto estimate_at = [&](uint64_t frames) {
-    return steered.tenant.stall.at(static_cast<double>(frames)) / stall_per_miss;
-  };
-  auto curve = nlohmann::json::array();
-  for (const uint64_t frames : shown) {
-    const double misses = steered.recent.anchor(estimate_at(frames), estimate_at(quota));
-    curve.push_back({{"bytes", frames * kPageBytes},
-                     {"misses_per_second", misses},
-                     {"estimated_misses_per_second", estimate_at(frames)},
-                     {"slowdown", 1 + misses * stall_per_miss}});
-  }
-  return curve;
-}
-
-nlohmann::json Steering::explain(const SteeredRun& steered) const {
-  const Tenant& tenant = steered.tenant;
-  auto moves = nlohmann::json::array();
-  for (const QuotaMove& move : tenant.moves) {
-    moves.push_back({{"seconds_ago", to_seconds(now_ - move.time)},
-                     {"from_bytes", move.from * kPageBytes},
-                     {"to_bytes", move.to * kPageBytes},
-                     {"reason", describe(move)}});
-  }
-  uint64_t quota = 0;
-  for (const Account* account : steered.accounts) quota += account->target();
-  const nlohmann::json curve = describe_curve(steered, quota);
-
-  const std::scoped_lock lock(books_.mutex);
-  const RunEntry& run = *steered.run;
-  return {{"name", run.name},
-          {"class", run.latency() ? "latency" : "batch"},
-          {"reserved_bytes", run.granted * kPageBytes},
-          {"limit_bytes", run.limit() == kUnlimited ? 0 : run.limit() * kPageBytes},
-          {"quota_bytes", quota * kPageBytes},
-          {"fair_share_bytes", tenant.fair_share * kPageBytes},
-          {"behaviour", describe(behaviour_of(steered))},
-          {"epoch_seconds", to_seconds(controller_.epoch())},
-          {"curve", curve},
-          {"moves", moves}};
 }
 
 }  // namespace farfence::host

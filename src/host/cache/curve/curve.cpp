@@ -28,6 +28,22 @@ double Curve::at(double frames) const {
   return std::lerp(left.value, right->value, (frames - left.frames) / (right->frames - left.frames));
 }
 
+Curve Curve::times(double factor) const {
+  Curve product = *this;
+  for (Point& point : product.points_) point.value *= factor;
+  return product;
+}
+
+Curve Curve::falling(double from, double end) const {
+  Curve lower = *this;
+  for (Point& point : lower.points_) {
+    if (point.frames <= from) continue;
+    point.value =
+        point.frames >= end ? 0 : std::min(point.value, at(from) * (end - point.frames) / (end - from));
+  }
+  return lower;
+}
+
 Curve Curve::hull() const {
   const auto slope = [](Point from, Point to) { return (to.value - from.value) / (to.frames - from.frames); };
   Curve hull;

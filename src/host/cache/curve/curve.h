@@ -30,6 +30,9 @@ class Curve {
   [[nodiscard]] std::span<const Point> points() const { return points_; }
   // Zero for a curve with no points.
   [[nodiscard]] double at(double frames) const;
+  [[nodiscard]] Curve times(double factor) const;
+  // This curve, but nowhere above the straight line from its value at `from` to zero at `end`.
+  [[nodiscard]] Curve falling(double from, double end) const;
   // The greatest convex curve below this one that never rises.
   [[nodiscard]] Curve hull() const;
 

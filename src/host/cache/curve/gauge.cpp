@@ -56,10 +56,16 @@ void Gauge::stop_watching(Page page, Instant now) {
   probes_.end(page, probe_clock(now), false);
 }
 
-void Gauge::classify(Instant now, uint64_t on_trust) {
-  is_trusted_ = on_trust > 0;
+void Gauge::classify(Instant now, const Trust& trust) {
+  is_trusted_ = trust.buffers > 0;
   const Traffic before = std::exchange(total_, {misses_, scanned_, filled_});
-  if (total_.filled > before.filled) filling_until_ = now + kFillMemory;
+  const uint64_t filled = total_.filled - before.filled;
+  const uint64_t freed = freed_ - total_freed_;
+  total_freed_ += freed;
+  if (freed > 0) freeing_until_ = now + kPassingMemory;
+  refillable_ += freed;
+  if (filled > (is_trusted_ ? refillable_ : 0)) filling_until_ = now + kFillMemory;
+  refillable_ = std::min(refillable_ - std::min(refillable_, filled), trust.buffers);
   if (total_ != before) last_traffic_ = now;
   recent_.misses += total_.misses - before.misses;
   recent_.scanned += total_.scanned - before.scanned;
@@ -73,11 +79,11 @@ void Gauge::classify(Instant now, uint64_t on_trust) {
   lock.unlock();
   if (recent_.scanned >= kTrialPages / 4 + 8 * recent_.misses) {
     behaviour_ = Behaviour::scanning;
-    valued_spent_ = 0;
+    valued_spent_ = std::min<uint64_t>(trust.scanned, spent_);
   } else if (now < filling_until_) {
     // It may be a scan's first pass, so its new pages count only on trust.
     behaviour_ = Behaviour::filling;
-    valued_spent_ = std::min<uint64_t>(std::max(valued_spent_, on_trust), spent_);
+    valued_spent_ = std::min<uint64_t>(std::max(valued_spent_, trust.filled), spent_);
   } else {
     behaviour_ = idle ? Behaviour::idle : Behaviour::reusing;
     valued_spent_ = spent_;
@@ -91,7 +97,8 @@ void Gauge::classify(Instant now, uint64_t on_trust) {
     passing_frames_ = passing;
     passing_until_ = now + kPassingMemory;
   }
-  passing_frames_ = behaviour_ == Behaviour::scanning ? 0 : std::min(passing_frames_, on_trust);
+  const uint64_t may_pass = now < freeing_until_ ? trust.buffers : trust.filled;
+  passing_frames_ = std::min(passing_frames_, behaviour_ == Behaviour::scanning ? trust.scanned : may_pass);
 }
 
 bool Gauge::schedule_probes(Duration elapsed, bool frames_contested) {
@@ -117,11 +124,12 @@ bool Gauge::schedule_probes(Duration elapsed, bool frames_contested) {
   return probes_due_ + trial_pages_due_ > 0;
 }
 
-Curve Gauge::read(Instant now, Duration memory) {
+Gauge::Reading Gauge::read(Instant now, Duration memory) {
   const double elapsed = to_seconds(now - std::exchange(last_read_, now));
   const Traffic before = std::exchange(at_last_read_, total_);
   const uint64_t misses = total_.misses - before.misses;
-  const uint64_t stream_starts = std::min(misses, (total_.scanned - before.scanned) / kScannedPerStart);
+  const uint64_t scanned = total_.scanned - before.scanned;
+  const uint64_t stream_starts = std::min(misses, scanned / kScannedPerStart);
   miss_rate_ = elapsed > 0 ? static_cast<double>(misses - stream_starts) / elapsed : 0;
 
   // Evidence gathered at another size describes other pages.
@@ -132,13 +140,18 @@ Curve Gauge::read(Instant now, Duration memory) {
   std::unique_lock lock(mutex_);
   victims_.advance(victim_clock(), misses > 0 ? fade : 1);
   probes_.advance(probe_clock(now), probes_.watched() > 0 || last_return_ > now - memory ? fade : 1);
-  const Evidence evidence{pages, miss_rate_, victims_.survival(0), probes_.survival(1)};
+  Evidence evidence{pages, miss_rate_, victims_.survival(0), probes_.survival(1)};
+  const Survival answered = probes_.survival(0);
   lock.unlock();
 
   if (behaviour_ == Behaviour::idle || (misses == 0 && valued_pages_ <= kTrialPages)) return {};
-  Curve curve = estimate_misses(evidence);
-  touch_rate_ = curve.at(0);
-  return curve;
+  Reading reading{.presumed = estimate_misses(evidence)};
+  touch_rate_ = reading.presumed.at(0);
+  evidence.probes = answered;
+  const Curve witnessed = estimate_misses(evidence);
+  const double scan_rate = elapsed > 0 ? static_cast<double>(scanned) / elapsed : 0;
+  for (const auto [size, rate] : witnessed.points()) reading.witnessed.add(size, rate + scan_rate);
+  return reading;
 }
 
 }  // namespace farfence::host

@@ -26,7 +26,9 @@ class Gauge {
 
   void count_miss() { add(misses_, 1); }
   void count_streamed(uint64_t pages, bool fresh) { add(fresh ? filled_ : scanned_, pages); }
+  void count_freed() { add(freed_, 1); }
   void set_sizes(uint64_t reusable, uint64_t spent);
+  void set_written(uint64_t pages) { written_.store(pages, std::memory_order_relaxed); }
   void note_need(uint64_t frames) {
     if (frames > need_.load(std::memory_order_relaxed)) need_.store(frames, std::memory_order_relaxed);
   }
@@ -42,19 +44,32 @@ class Gauge {
 
   // ---- By the controller.
 
+  // How many frames count as used, without evidence, for each purpose.
+  struct Trust {
+    uint64_t buffers = 0;  // Memory that it soon frees.
+    uint64_t filled = 0;   // New memory, and read-ahead.
+    uint64_t scanned = 0;
+  };
+  // Misses a second by resident pages.
+  struct Reading {
+    Curve presumed;   // A page is taken to be used until probes show otherwise.
+    Curve witnessed;  // It is not, and pages that a scan fetches count at every size.
+  };
+
   // Cheap enough for every tick.
-  // Up to `on_trust` frames count as used for whatever a process that is no scan does with them.
-  void classify(Instant now, uint64_t on_trust);
+  void classify(Instant now, const Trust& trust);
   // True if it has made probes due. A process whose frames nobody else wants gets few, or none.
   bool schedule_probes(Duration elapsed, bool frames_contested);
-  // Misses a second by resident pages. Evidence fades over about `memory`.
-  Curve read(Instant now, Duration memory);
+  // Evidence fades over about `memory`.
+  Reading read(Instant now, Duration memory);
 
   [[nodiscard]] Behaviour behaviour() const { return behaviour_; }
   // The resident pages that may be used again, as opposed to those that a scan has left behind.
   [[nodiscard]] uint64_t valued_pages() const { return valued_pages_; }
   // What it has lately needed beyond its pages: for read-ahead, and for memory that it soon freed.
   [[nodiscard]] uint64_t passing_frames() const { return passing_frames_; }
+  // All that hold something, resident or not.
+  [[nodiscard]] uint64_t written_pages() const { return written_; }
   [[nodiscard]] double miss_rate() const { return miss_rate_; }
 
  private:
@@ -76,6 +91,8 @@ class Gauge {
   Counter misses_;  // That no scan's read-ahead could have saved, and that no probe caused.
   Counter scanned_;
   Counter filled_;
+  Counter freed_;
+  Counter written_;
   Counter reusable_;
   Counter spent_;
   Counter need_;  // The most since the last tick.
@@ -94,6 +111,9 @@ class Gauge {
   // The controller's own.
   Traffic total_;
   Traffic recent_;
+  uint64_t total_freed_ = 0;
+  uint64_t refillable_ = 0;  // Freed pages, whose place new ones may take without its `filling`.
+  Instant freeing_until_;
   Instant filling_until_;
   Instant last_traffic_;
   Behaviour behaviour_ = Behaviour::reusing;

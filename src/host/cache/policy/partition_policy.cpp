@@ -149,6 +149,7 @@ void PartitionPolicy::put_back(Page page) {
 }
 
 void PartitionPolicy::forget(Page page) {
+  gauge_.count_freed();
   queues_.move(page, Place::away);
   publish_sizes();
 }

@@ -13,6 +13,7 @@
 
 #include "base/proc_files.h"
 #include "base/process.h"
+#include "base/processor_time.h"
 #include "base/scheduling.h"
 
 namespace farfence::host {
@@ -51,10 +52,8 @@ Result<Fd> open_counter(int pid, int tid) {
 }
 
 SpinAllowance::Reading read_use(int pid, const CpuQuota& quota) {
-  timespec used{};
-  if (clockid_t clock = 0; clock_getcpuclockid(pid, &clock) == 0) clock_gettime(clock, &used);
   return {.time = clock_now(),
-          .used = used.tv_sec * 1s + used.tv_nsec * 1ns,
+          .used = processor_time_of(pid).value_or(Duration()),
           .periods_throttled = number_in(quota.cgroup / "cpu.stat", "nr_throttled")};
 }
 

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "base/time.h"
+
+namespace farfence::host {
+
+// A process's processor time so far, or zero if that is not known.
+using ProcessorClock = std::function<Duration(int pid)>;
+
+// The processor time of a run whose processes come and go.
+class ProcessorUse {
+ public:
+  // Since the last call, by those that were named then too.
+  Duration take(const ProcessorClock& clock, const std::vector<int>& pids) {
+    std::map<int, Duration> before;
+    before.swap(totals_);
+    Duration used{};
+    for (const int pid : pids) {
+      const Duration total = totals_[pid] = clock(pid);
+      if (before.contains(pid) && total > before[pid]) used += total - before[pid];
+    }
+    return used;
+  }
+
+ private:
+  std::map<int, Duration> totals_;
+};
+
+}  // namespace farfence::host

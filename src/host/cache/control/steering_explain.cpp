@@ -1,0 +1,99 @@
+// What the controller tells `farfence explain`.
+#include <nlohmann/json.hpp>
+
+#include "host/cache/control/steering.h"
+
+namespace farfence::host {
+namespace {
+
+const char* describe(Behaviour behaviour) {
+  switch (behaviour) {
+    case Behaviour::reusing:
+      return "reusing";
+    case Behaviour::filling:
+      return "starting";
+    case Behaviour::scanning:
+      return "scanning";
+    case Behaviour::idle:
+      break;
+  }
+  return "idle";
+}
+
+const char* describe(const QuotaMove& move) {
+  const bool grew = move.to > move.from;
+  switch (move.reason) {
+    case Reason::spare:
+      return "it could use frames that no other run needed";
+    case Reason::scan:
+      return "it is scanning, and needs only a read-ahead window";
+    case Reason::floor:
+      return grew ? "it was slowed below its fair share" : "another run was slowed below its fair share";
+    case Reason::utility:
+      return grew ? "the frames save it more time than they cost another run"
+                  : "the frames save another run more time than they cost this one";
+    case Reason::service:
+      return grew ? "it was missing, and a job gained little from the frames"
+                  : "it gained little from frames that a service needs";
+    case Reason::turn:
+      return grew ? "it has its turn among jobs that do not fit together"
+                  : "it waits for its turn among jobs that do not fit together";
+    case Reason::overdrawn:
+      break;
+  }
+  return "a reservation or a new run needed room";
+}
+
+}  // namespace
+
+SteeredRun::Terms SteeredRun::Terms::of(const RunEntry& run) {
+  return {.name = run.name, .latency = run.latency(), .reserved = run.granted, .limit = run.limit()};
+}
+
+nlohmann::json Steering::explain(const SteeredRun& steered) const {
+  std::unique_lock lock(books_.mutex);
+  const auto terms = SteeredRun::Terms::of(*steered.run);
+  lock.unlock();
+
+  uint64_t quota = 0;
+  for (const Account* account : steered.accounts) quota += account->target();
+  nlohmann::json answer = outline(steered, terms);
+  answer["quota_bytes"] = quota * kPageBytes;
+  answer["behaviour"] = describe(steered.behaviour());
+  answer["curve"] = steered.outlook.lately(steered.tenant.stall.times(steered.unstalled / seconds_per_miss_),
+                                           quota, controller_.sizes());
+  if (steered.tenant.turn) answer["jobs_ahead"] = steered.tenant.turn->place;
+  return answer;
+}
+
+nlohmann::json Steering::explain_ended(const std::function<bool(std::string_view name)>& is_wanted) const {
+  const auto steered =
+      std::ranges::find_if(ended_, [&](const SteeredRun& run) { return is_wanted(run.terms.name); });
+  if (steered == ended_.end()) return {};
+  nlohmann::json answer = outline(*steered, steered->terms);
+  answer["quota_bytes"] = steered->outlook.peak_frames() * kPageBytes;
+  answer["behaviour"] = "ended";
+  answer["curve"] = steered->outlook.overall(controller_.sizes());
+  answer["ended_seconds_ago"] = to_seconds(now_ - steered->ended);
+  return answer;
+}
+
+nlohmann::json Steering::outline(const SteeredRun& steered, const SteeredRun::Terms& terms) const {
+  auto moves = nlohmann::json::array();
+  for (const QuotaMove& move : steered.tenant.moves) {
+    moves.push_back({{"seconds_ago", to_seconds(now_ - move.time)},
+                     {"from_bytes", move.from * kPageBytes},
+                     {"to_bytes", move.to * kPageBytes},
+                     {"reason", describe(move)}});
+  }
+  return {{"name", terms.name},
+          {"class", terms.latency ? "latency" : "batch"},
+          {"reserved_bytes", terms.reserved * kPageBytes},
+          {"limit_bytes", terms.limit == kUnlimited ? 0 : terms.limit * kPageBytes},
+          {"fair_share_bytes", steered.tenant.fair_share * kPageBytes},
+          {"measured", steered.outlook.is_measured()},
+          {"epoch_seconds", to_seconds(controller_.epoch())},
+          {"moves", moves}};
+}
+
+}  // namespace farfence::host

@@ -1,0 +1,153 @@
+#include "host/cache/control/turns.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "host/cache/ledger/books.h"
+
+namespace farfence::host {
+namespace {
+
+using Line = std::vector<Tenant*>;
+
+// Stall time for each unit of running time.
+constexpr double kThrashing = 0.5;
+constexpr double kSlowed = 0.05;
+
+constexpr double kSpeedUpToJoin = 1.2;
+constexpr double kSpeedUpToStay = 1.1;
+constexpr int kEpochsToJoin = 4;
+constexpr int kEpochsToLeave = 20;
+constexpr Duration kBarAfterFailure = 10min;
+constexpr Duration kShortestTurn = 1min;
+constexpr Duration kTurnForEachFrame = 500us;  // About ten times what it takes to fetch it again.
+
+double stall_now(const Tenant& job) { return job.stall_now * job.correction; }
+
+// By turns with all that it needs of `pool`, against having `share` all the time. Both use as many frames.
+struct Prospect {
+  double speed_up = 0;
+  uint64_t frames = 0;
+};
+
+Prospect prospect_of(const Tenant& job, uint64_t share, uint64_t pool) {
+  const double at_share = job.stall.at(static_cast<double>(share));
+  if (share <= job.least || at_share == 0) return {};
+  // Victims that are freed never return, so their curve can be level although the job would fit.
+  const Curve stall = job.stall.times(std::max(job.correction, job.slowed / at_share))
+                          .falling(static_cast<double>(share), job.whole);
+  const auto speed = [&](uint64_t frames) { return 1 / (1 + stall.at(static_cast<double>(frames))); };
+  const uint64_t most = std::max(share, std::min(pool, job.limit));
+  uint64_t need = share;
+  while (need < most && stall.at(static_cast<double>(need)) > kSlowed)
+    need = std::min(most, need + 1 + need / 32);
+  const double leading = static_cast<double>(share - job.least) / static_cast<double>(need - job.least);
+  return {std::lerp(speed(job.least), speed(need), leading) / speed(share), need};
+}
+
+// The frames that the line has in common. Turns give it no more right to a service's frames than before.
+uint64_t pool_of(const Line& line, std::span<Tenant* const> tenants, uint64_t frames) {
+  uint64_t proven = 0;
+  uint64_t shares = 0;
+  uint64_t unclaimed = frames;
+  uint64_t unused = frames;
+  for (Tenant* tenant : tenants) {
+    if (std::ranges::count(line, tenant) > 0) {
+      proven += tenant->proven;
+      shares += tenant->fair_share;
+      continue;
+    }
+    const uint64_t claim = std::max(tenant->floor, std::min(tenant->in_use, tenant->limit));
+    unclaimed = minus_or_zero(unclaimed, claim);
+    unused = minus_or_zero(unused,
+                           std::max(claim, tenant->is_idle() ? 0 : std::min(tenant->quota, tenant->usable)));
+  }
+  return std::max({proven, unused, std::min(shares, unclaimed)});
+}
+
+// Until the count reaches `enough`, or falls back to zero.
+bool has_lasted(int& epochs, bool holds, int enough) {
+  epochs = std::clamp(epochs + (holds ? 1 : -1), 0, enough);
+  return epochs == enough;
+}
+
+// Those go that need no more than a share, and the first if all the frames have not helped it.
+void dismiss(Line& line, uint64_t pool, Instant now) {
+  const uint64_t share = pool / std::max<size_t>(line.size(), 1);
+  for (Tenant* job : line) {
+    const bool content = stall_now(*job) < kSlowed && (job->held <= share || job->is_idle());
+    const bool in_vain = job == line.front() && job->turn->need > job->turn->frames &&
+                         job->slowed > kSlowed && prospect_of(*job, share, pool).speed_up < kSpeedUpToStay;
+    if (!has_lasted(job->turn->epochs_of_doubt, content || in_vain, kEpochsToLeave) && !job->latency)
+      continue;
+    if (in_vain) job->no_turn_until = now + kBarAfterFailure;
+    job->turn.reset();
+  }
+  std::erase_if(line, [](const Tenant* job) { return !job->turn; });
+}
+
+// A job must first have filled most of its share. Of those that join together, the largest goes first.
+void admit(Line& line, std::span<Tenant* const> tenants, uint64_t frames, Instant now) {
+  Line wider = line;
+  for (Tenant* job : tenants) {
+    const bool thrashes =
+        !job->turn && !job->latency && now >= job->no_turn_until && job->slowed > kThrashing;
+    if (has_lasted(job->epochs_of_thrashing, thrashes, kEpochsToJoin)) wider.push_back(job);
+  }
+  std::ranges::stable_sort(wider.begin() + std::ssize(line), wider.end(), std::greater(), &Tenant::held);
+
+  // Each that stays out keeps its frames, which changes the others' prospects.
+  while (wider.size() >= 2) {
+    const uint64_t pool = pool_of(wider, tenants, frames);
+    const uint64_t share = pool / wider.size();
+    const auto stays_out = [&](const Tenant* job) {
+      return !job->turn &&
+             (job->held < share * 3 / 4 || prospect_of(*job, share, pool).speed_up < kSpeedUpToJoin);
+    };
+    if (std::erase_if(wider, stays_out) > 0) continue;
+    for (size_t i = line.size(); i < wider.size(); ++i)
+      wider[i]->turn = Turn{.need = prospect_of(*wider[i], share, pool).frames};
+    line = wider;
+    return;
+  }
+  for (Tenant* job : std::exchange(line, {})) job->turn.reset();
+}
+
+void rotate(Line& line, Instant now) {
+  Turn& first = *line.front()->turn;
+  first.began = std::min(first.began, now);
+  if (now - first.began < std::max(kShortestTurn, kTurnForEachFrame * static_cast<int64_t>(first.frames)))
+    return;
+  first.began = kNever;
+  std::ranges::rotate(line, line.begin() + 1);
+}
+
+// A curve only guesses at what a job needs, so that grows for as long as the job is slowed.
+void deal(const Line& line, uint64_t pool) {
+  for (const Tenant* job : line) pool = minus_or_zero(pool, job->least);
+  for (size_t place = 0; Tenant * job : line) {
+    Turn& turn = *job->turn;
+    turn.place = place++;
+    if (stall_now(*job) > kSlowed) turn.need = std::max(turn.need, job->usable);
+    const uint64_t more = std::min(pool, minus_or_zero(std::min(turn.need, job->limit), job->least));
+    turn.frames = job->least + more;
+    pool -= more;
+  }
+}
+
+}  // namespace
+
+void arrange_turns(std::span<Tenant* const> tenants, uint64_t frames, Instant now) {
+  Line line;
+  std::ranges::copy_if(tenants, std::back_inserter(line),
+                       [](const Tenant* job) { return job->turn.has_value(); });
+  std::ranges::sort(line, {}, [](const Tenant* job) { return job->turn->place; });
+  dismiss(line, pool_of(line, tenants, frames), now);
+  admit(line, tenants, frames, now);
+  if (line.empty()) return;
+  rotate(line, now);
+  deal(line, pool_of(line, tenants, frames));
+}
+
+}  // namespace farfence::host
