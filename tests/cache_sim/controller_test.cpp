@@ -34,6 +34,20 @@ const bench::Experiment kTiny{
 TEST(Controller, KeepsThePagesOfServicesOfCommonShapes) { expect_met(services_of_common_shapes(kTiny)); }
 TEST(Controller, KeepsThePagesOfServicesOfShuffledShapes) { expect_met(services_of_shuffled_shapes(kTiny)); }
 
+TEST(Controller, KeepsThePagesOfServicesAmongManyJobs) {
+  bench::Experiment brief = kTiny;
+  brief.seed = 2;
+  brief.duration = 10s;
+  expect_met(services_among_many_jobs(brief));
+}
+
+TEST(Controller, FollowsAHotSetThatMoves) {
+  bench::Experiment brief = kSmall;
+  brief.settling = 2s;
+  brief.duration = 20s;
+  expect_met(time_to_settle(brief));
+}
+
 TEST(Controller, OscillatesWithoutDamping) {
   bench::Experiment undamped = kSmall;
   undamped.host.damping = false;
@@ -89,6 +103,11 @@ TEST(Controller, GivesAJobThatGainsItsShareOfAServicesFrames) {
   Program slow = program(Shape::uniform, 0.4);
   slow.rate = 20'000;
   EXPECT_LT(share_left(service(Shape::uniform, 2), slow, 30s), 0.62);
+}
+TEST(Controller, KeepsThePagesOfAServiceThatHasLittleWork) {
+  Program quiet = service(Shape::uniform, 0.7);
+  quiet.rate = 1000;
+  EXPECT_GT(share_left(quiet, program(Shape::uniform, 3), 60s), 0.69);
 }
 TEST(Controller, TakesAnIdleServicesFrames) {
   EXPECT_LT(share_left(service(Shape::idle, 0.75), program(Shape::zipf, 4), 40s), 0.03);

@@ -24,12 +24,14 @@ struct Actor {
 
 class SimProgram {
  public:
-  SimProgram(const Program& program, std::unique_ptr<host::CacheRun> run, Instant now)
+  SimProgram(const Program& program, std::unique_ptr<host::CacheRun> run, int pid, Instant now)
       : program_(program),
         run_(std::move(run)),
+        pid_(pid),
         think_time_(program.shape == bench::Shape::idle ? 0 : std::llround(1e9 / program.rate)) {
     actors_.emplace_back(SimProcess(*run_, program.pages + program.buffer_pages, now),
                          make_pattern(program, 0), now);
+    actors_.front().process.account().set_pid(pid);
   }
 
   void run_until(Instant end) {
@@ -49,6 +51,11 @@ class SimProgram {
   void stop() { stopped_ = true; }
   [[nodiscard]] bool is_filled() const { return filled_ == program_.pages; }
   [[nodiscard]] const std::string& name() const { return program_.name; }
+  // Of the first process, which stands for all.
+  [[nodiscard]] int pid() const { return pid_; }
+  [[nodiscard]] Duration processor_time() const {
+    return think_time_ * static_cast<int64_t>(progress().touches * program_.threads);
+  }
   [[nodiscard]] host::CacheRun& run() const { return *run_; }
   [[nodiscard]] bench::Progress progress() const {
     bench::Progress sum;
@@ -79,6 +86,7 @@ class SimProgram {
 
   Program program_;
   std::unique_ptr<host::CacheRun> run_;
+  int pid_;
   std::list<Actor> actors_;
   Duration think_time_;
   Instant filled_at_;
@@ -89,8 +97,12 @@ class SimProgram {
 class SimHost final : public bench::Testbed {
  public:
   explicit SimHost(const bench::HostSpec& spec)
-      : cache_(
-            must(host::Cache::create({.bytes = spec.cache_frames * kPageBytes, .damping = spec.damping}))) {}
+      : cache_(must(host::Cache::create(
+            {.bytes = spec.cache_frames * kPageBytes,
+             .damping = spec.damping,
+             .processor_time = [this](int pid) {
+               return std::ranges::find(programs_, pid, &SimProgram::pid)->processor_time();
+             }}))) {}
 
   void start(const std::vector<Program>& programs) override {
     for (const Program& program : programs) {
@@ -101,7 +113,7 @@ class SimHost final : public bench::Testbed {
                             .run_class = program.latency ? channel::Class::latency : channel::Class::batch},
                            {}, now_));
       while (!must(run->reservation_in_hand())) run_for(kSlice);
-      programs_.emplace_back(program, std::move(run), now_);
+      programs_.emplace_back(program, std::move(run), ++last_pid_, now_);
     }
     while (!std::ranges::all_of(programs_, &SimProgram::is_filled)) run_for(kSlice);
   }
@@ -120,6 +132,10 @@ class SimHost final : public bench::Testbed {
     std::ranges::find(programs_, name, &SimProgram::name)->stop();
   }
 
+  void end(const std::string& name) override {
+    programs_.erase(std::ranges::find(programs_, name, &SimProgram::name));
+  }
+
   [[nodiscard]] std::vector<bench::Progress> progress() const override {
     std::vector<bench::Progress> all;
     for (const SimProgram& program : programs_) all.push_back(program.progress());
@@ -135,6 +151,7 @@ class SimHost final : public bench::Testbed {
   std::list<SimProgram> programs_;
   Instant now_{1h};
   Instant next_tick_;
+  int last_pid_ = 0;
 };
 
 }  // namespace

@@ -24,6 +24,7 @@ SimProcess::SimProcess(host::CacheRun& run, const std::vector<State>& inherited,
   });
   for (Page page = 0; page < states_.size(); ++page) {
     touched_[page] = states_[page] != State::fresh;
+    if (touched_[page]) ++usage_.written;
     if (is_resident(page)) load(page, host::Arrival::fresh);
   }
 }
@@ -43,11 +44,13 @@ void SimProcess::discard(PageRange pages) {
       usage_.mapped = --usage_.held;
     }
     states_[page] = State::fresh;
+    if (touched_[page]) --usage_.written;
     touched_[page] = false;
   }
 }
 
 Duration SimProcess::touch(Page page, Instant now) {
+  if (!touched_[page]) ++usage_.written;
   touched_[page] = true;
   return is_resident(page) ? Duration() : fault(page, now);
 }

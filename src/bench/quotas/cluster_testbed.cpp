@@ -71,6 +71,10 @@ class ClusterTestbed final : public Testbed {
 
   void stop(const std::string& name) override { std::ranges::find(players_, name, &Player::name)->stop(); }
 
+  void end(const std::string& name) override {
+    players_.erase(std::ranges::find(players_, name, &Player::name));
+  }
+
   [[nodiscard]] std::vector<Progress> progress() const override {
     std::vector<Progress> all;
     for (const Player& player : players_) {

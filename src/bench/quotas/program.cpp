@@ -27,6 +27,9 @@ class Toucher {
         return zipf(pages);
       case Shape::hot_set:
         return from_hot_set(0, has_swung(time) ? program_.other_hot : program_.hot);
+      case Shape::moving:
+        return has_swung(time) ? from_hot_set(program_.hot, program_.other_hot)
+                               : from_hot_set(0, program_.hot);
       case Shape::drifting:
         return from_hot_set(step / kTouchesPerHotPage, program_.hot);
       case Shape::jumping:

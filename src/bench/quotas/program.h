@@ -22,6 +22,7 @@ enum class Shape : uint8_t {
   zipf_and_scan,  // Zipf over the first `hot` pages; every fourth touch scans the rest.
   columns,        // A table stored by column, swept row after row.
   idle,
+  moving,  // As `hot_set`, but the two sets have no page in common.
 };
 
 // It fills its pages in order. Then each thread touches a batch of them, thinks, and starts again.

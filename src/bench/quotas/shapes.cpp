@@ -98,6 +98,36 @@ Scene draw_scene(const Experiment& experiment, Dice& dice) {
   return scene;
 }
 
+// Also draws how the service reads, whether it has a small reservation, and up to eight jobs with threads,
+// workers or buffers. Those that sweep in order may be of any size.
+Scene draw_wider_scene(const Experiment& experiment, Dice& dice) {
+  Scene scene = draw_scene(experiment, dice);
+  constexpr std::array<std::pair<Shape, const char*>, 5> kServices{{{Shape::uniform, "random"},
+                                                                    {Shape::zipf, "Zipf"},
+                                                                    {Shape::graph, "graph"},
+                                                                    {Shape::loop, "loop"},
+                                                                    {Shape::zipf_and_scan, "sweeping"}}};
+  const auto [shape, name] = kServices.at(dice.below(kServices.size()));
+  Program& service = scene.service;
+  service.shape = shape;
+  service.hot = service.pages / 2;
+  service.rate = kServiceRate * std::exp2(4 * dice.fraction() - 2);
+  if (service.workers == 0 && dice.chance(0.5)) service.reserve_frames = service.pages / 4;
+
+  for (uint64_t more = dice.below(6); more > 0; --more) {
+    scene.jobs.push_back(dice.chance(0.5) ? draw_scene(experiment, dice).jobs.front()
+                                          : job_of(Shape::scan, experiment.frames(0.05 + dice.fraction())));
+  }
+  for (Program& job : scene.jobs) {
+    if (job.shape == Shape::uniform) job.threads = 1U << dice.below(4);
+    if (dice.chance(0.2)) job.workers = 2;
+    if (dice.chance(0.2)) job.buffer_pages = 256;
+  }
+  scene.label = fmt::format("{}{} {} +{}", service.reserve_frames > 0 ? "reserved " : "", name, scene.label,
+                            scene.jobs.size());
+  return scene;
+}
+
 }  // namespace
 
 Findings services_of_common_shapes(const Experiment& experiment) {
@@ -125,6 +155,13 @@ Findings services_of_shuffled_shapes(const Experiment& experiment) {
   Dice dice(experiment.seed);
   std::vector<Scene> scenes(kShuffledScenes);
   std::ranges::generate(scenes, [&] { return draw_scene(experiment, dice); });
+  return judge_services(experiment, scenes);
+}
+
+Findings services_among_many_jobs(const Experiment& experiment) {
+  Dice dice(experiment.seed);
+  std::vector<Scene> scenes(kShuffledScenes);
+  std::ranges::generate(scenes, [&] { return draw_wider_scene(experiment, dice); });
   return judge_services(experiment, scenes);
 }
 

@@ -24,6 +24,8 @@ class Testbed {
   virtual void run_for(Duration duration) = 0;
   // As by SIGSTOP, for a program with no workers.
   virtual void stop(const std::string& name) = 0;
+  // As by SIGKILL. It leaves the list of programs.
+  virtual void end(const std::string& name) = 0;
   // In the order of starting.
   [[nodiscard]] virtual std::vector<Progress> progress() const = 0;
   // As from `farfence explain`.

@@ -1,0 +1,72 @@
+// Jobs that do not fit the cache together.
+#include <gtest/gtest.h>
+
+#include "bench/quotas/experiment.h"
+#include "sim_host.h"
+
+namespace farfence::cache_sim {
+namespace {
+
+using bench::Program;
+using bench::Shape;
+using bench::Trace;
+
+const bench::Experiment kHost{
+    .make_testbed = make_sim_host, .host = {32768}, .seed = 1, .pace = 0.1, .duration = 30s};
+
+Program job(double share) {
+  return {.name = "job", .shape = Shape::uniform, .pages = kHost.frames(share), .rate = 2'000'000};
+}
+
+bool takes_turns(const bench::Testbed& testbed, const Program& program) {
+  return testbed.explain(program.name).contains("jobs_ahead");
+}
+
+bool ever_take_turns(const Program& twin) {
+  const auto programs = kHost.prepare({twin, twin});
+  const auto testbed = kHost.start(programs);
+  testbed->run_for(10s);
+  for (int second = 0; second < 20 && !takes_turns(*testbed, programs[0]); ++second) testbed->run_for(1s);
+  return takes_turns(*testbed, programs[0]);
+}
+
+TEST(Turns, FinishJobsNearlyAsSoonAsASequence) {
+  for (const bench::Finding& finding : jobs_that_thrash_together(kHost))
+    EXPECT_TRUE(finding.met()) << finding.measure << " is " << finding.value;
+}
+
+TEST(Turns, ComeToEachOfThreeJobsThatNeverEnd) {
+  const Trace trace(*kHost.start(kHost.prepare({job(0.8), job(0.8), job(0.8)})), 180s, 1s);
+  for (size_t i = 0; i < trace.programs(); ++i) {
+    int good_seconds = 0;
+    for (Duration time{}; time < 180s; time += 1s)
+      good_seconds += trace.between(time, time + 1s).miss_ratio(i) < 0.01 ? 1 : 0;
+    EXPECT_GE(good_seconds, 45) << "job " << i;
+  }
+}
+
+TEST(Turns, AreNotForJobsThatWouldNotFitAlone) { EXPECT_FALSE(ever_take_turns(job(3))); }
+
+TEST(Turns, AreNotForJobsWhoseManyThreadsEachWaitALittle) {
+  Program wide = job(0.8);
+  EXPECT_TRUE(ever_take_turns(wide));
+  wide.threads = 64;
+  EXPECT_FALSE(ever_take_turns(wide));
+}
+
+TEST(Turns, EndWhenAServiceNeedsTheFrames) {
+  Program service = job(0.3);
+  service.latency = true;
+  const auto programs = kHost.prepare({job(0.95), job(0.95), service, service});
+  const auto testbed = kHost.start({programs[0], programs[1]});
+  testbed->run_for(10s);
+  ASSERT_TRUE(takes_turns(*testbed, programs[0]));
+  testbed->start({programs[2], programs[3]});
+  testbed->run_for(10s);
+  const Trace trace(*testbed, 20s, 1s);
+  EXPECT_LT(std::max(trace.miss_ratio(2), trace.miss_ratio(3)), 0.005);
+  EXPECT_FALSE(takes_turns(*testbed, programs[0]));
+}
+
+}  // namespace
+}  // namespace farfence::cache_sim
