@@ -35,6 +35,7 @@ add_executable(farfence_cli
   commands/daemons.cpp
   commands/doctor.cpp
   commands/explain_set.cpp
+  commands/explain_sizes.cpp
   commands/key.cpp
   commands/maintenance.cpp
   commands/metrics.cpp

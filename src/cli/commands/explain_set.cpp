@@ -1,9 +1,9 @@
 // explain and set: one run's share of its host's cache.
 #include <algorithm>
-#include <cmath>
 
 #include "base/units.h"
 #include "cli/commands/commands.h"
+#include "cli/commands/explain_sizes.h"
 #include "cli/fleet/fleet.h"
 #include "cli/terminal.h"
 
@@ -11,7 +11,8 @@ namespace farfence::cli {
 namespace {
 
 constexpr Option kRunOperand{"NAME", Type::text, "The run", "", Form::operand};
-constexpr double kLongestBar = 40;
+constexpr Option kSlowdownOption{"slowdown", Type::text,
+                                 "Say what reservation holds it to this, as in 1.5 or 5%", "1.1"};
 
 // Sends `request` to the one host that has the run.
 Result<Json> ask_about_run(const Settings& settings, Json request,
@@ -25,10 +26,16 @@ Result<Json> ask_about_run(const Settings& settings, Json request,
   const auto silent = silent_among(*hosts);
   // A host also knows runs that have no process just now, so the only candidate is simply asked.
   if (hosts->size() != 1) {
-    std::erase_if(*hosts, [&](const Node& host) {
+    const auto lacks_it = [&](const Node& host) {
       return std::ranges::none_of(list_of(host, "partitions"),
                                   [&](const Json& partition) { return partition.at("name") == name; });
-    });
+    };
+    if (request.at("command") == "explain" && std::ranges::all_of(*hosts, lacks_it)) {
+      // It may have ended.
+      std::erase_if(*hosts, [&](const Node& host) { return !host.status || !fleet->ask(host, request); });
+    } else {
+      std::erase_if(*hosts, lacks_it);
+    }
   }
   if (hosts->empty()) {
     return fail("no host has a run named '{}'{}", name,
@@ -43,21 +50,6 @@ Result<Json> ask_about_run(const Settings& settings, Json request,
   return reply;
 }
 
-void plot_curve(const Json& curve, uint64_t quota_bytes) {
-  double most = 1;
-  for (const Json& point : curve) most = std::max(most, point.at("misses_per_second").get<double>());
-  Table table({"CACHE", "SLOWDOWN", "MISSES/s", ""}, 4);
-  for (const Json& point : curve) {
-    const double misses = point.at("misses_per_second");
-    const bool at_quota = point.at("bytes") == quota_bytes;
-    table.add({size_of(point, "bytes"), fmt::format("{:.2f}x", point.at("slowdown").get<double>()),
-               fmt::format("{:.0f}", misses),
-               std::string(std::lround(kLongestBar * std::max(misses, 0.0) / most), '#') +
-                   (at_quota ? " <- quota" : "")});
-  }
-  table.print();
-}
-
 void print_moves(const Json& moves) {
   Table table({"AGO", "QUOTA", "WHY"}, 3);
   for (const Json& move : moves) {
@@ -68,21 +60,31 @@ void print_moves(const Json& moves) {
 }
 
 Result<int> explain(const Invocation& call) {
-  const auto run = ask_about_run(call.settings, {{"command", "explain"}});
+  const auto slowdown =
+      parse_slowdown(call.settings.get_or("slowdown", std::string(kSlowdownOption.fallback)));
+  if (!slowdown) return stop(kExitUsage, "--slowdown: " + slowdown.error());
+  auto run = ask_about_run(call.settings, {{"command", "explain"}});
   FARFENCE_TRY(run);
   if (call.settings.flag("json")) {
+    (*run)["advised_reserve_bytes"] = reservation_for(*run, *slowdown);
     print_json(*run);
     return 0;
   }
   say(fmt::format("{} on {}: {} class, {}", text_of(*run, "name"), text_of(*run, "host"),
                   text_of(*run, "class"), text_of(*run, "behaviour")));
-  say(fmt::format("Quota {}; reserved {}, fair share {}, limit {}", size_of(*run, "quota_bytes"),
-                  size_of(*run, "reserved_bytes"), size_of(*run, "fair_share_bytes"),
+  const bool ended = run->contains("ended_seconds_ago");
+  if (ended)
+    say(fmt::format("It ended {:.0f} s ago. The figures are for its whole life.",
+                    run->at("ended_seconds_ago").get<double>()));
+  say(fmt::format("{} {}; reserved {}, fair share {}, limit {}", ended ? "Peak" : "Quota",
+                  size_of(*run, "quota_bytes"), size_of(*run, "reserved_bytes"),
+                  size_of(*run, "fair_share_bytes"),
                   run->at("limit_bytes") == 0 ? "none" : size_of(*run, "limit_bytes")));
   if (const auto rate = run->value<uint64_t>("paging_bits_per_second", 0))
     say(fmt::format("Paging is capped at {} each way", format_rate(rate)));
   if (run->value("compress", false)) say("Its pages are compressed on the network");
-  plot_curve(run->value("curve", Json::array()), run->at("quota_bytes"));
+  print_sizes(*run);
+  print_advice(*run, *slowdown);
   print_moves(run->value("moves", Json::array()));
   return 0;
 }
@@ -107,8 +109,8 @@ Result<int> set(const Invocation& call) {
 }  // namespace
 
 Command explain_command() {
-  return {"explain", "Show a run's miss curve, and why its quota moved",
-          operator_options() + Options{kRunOperand, kHostOption, kJsonOption}, explain};
+  return {"explain", "Show what reservation a run needs, and why its quota moved",
+          operator_options() + Options{kRunOperand, kHostOption, kSlowdownOption, kJsonOption}, explain};
 }
 
 Command set_command() {
