@@ -215,6 +215,7 @@ void MemoryCgroups::divide(Group& group, Instant now) {
     return;
   }
   const uint64_t limit = group.bound.bytes();
+  const uint64_t unused_before = *group.unused;
   const uint64_t used = group.bound.unreclaimable_bytes();
   const uint64_t local = minus_or_zero(used / kPageBytes, far);
   const uint64_t room = minus_or_zero(usable_frames(limit), local);
@@ -228,7 +229,11 @@ void MemoryCgroups::divide(Group& group, Instant now) {
   const uint64_t unfilled = sum_of(holdings, [](const auto& holding) {
     return minus_or_zero(holding.reserved + holding.inherited, holding.held);
   });
-  *group.unused = minus_or_zero(minus_or_zero(limit, used + margin_of(limit) / 2) / kPageBytes, unfilled);
+  const uint64_t unused =
+      minus_or_zero(minus_or_zero(limit, used + margin_of(limit) / 2) / kPageBytes, unfilled);
+  // What was taken since `used` was read must not be handed out again.
+  uint64_t left = *group.unused;
+  while (!group.unused->compare_exchange_weak(left, minus_or_zero(unused, unused_before - left))) continue;
   auto part = parts.begin();
   for (auto& [occupant, own] : group.rooms)
     own = {.now = *part++,
