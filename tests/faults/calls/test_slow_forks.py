@@ -69,7 +69,7 @@ os._exit(0)
 OVERLAPPING_FORKS = FILL + """
 libc = ctypes.CDLL(None)
 def fork():
-    print(libc.fork() or os._exit(0), flush=True)
+    os.write(1, b"%d\\n" % (libc.fork() or os._exit(0)))  # In one piece, as several threads may fail together.
     os._exit(0)
 go = threading.Semaphore(0)
 for _ in range(40):
