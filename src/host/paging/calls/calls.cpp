@@ -329,6 +329,10 @@ Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
   if (verdict == Refusal::host) call.cause = kNoRoomForState;
   call.awaits_repair_since = snapshot_->awaits_repair() ? std::min(call.awaits_repair_since, now) : kNever;
   if (!verdict && call.kind == Kind::fork_try && call.awaits_repair_since < now - kPatienceOfTry) {
+    // The fork looks again next, and its wait goes on.
+    repair_wait_.emplace(snapshot_->repair_wait());
+    looked_at_ = now;
+    fork_waits_since_ = std::min(fork_waits_since_, now);
     snapshot_.reset();
     call.value = 0;
     return Refusal::none;

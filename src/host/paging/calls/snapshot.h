@@ -45,6 +45,7 @@ class Snapshot {
 
   // Call after every event, and again within a millisecond or so, until it gives the verdict.
   std::optional<channel::Refusal> step(Outgoing& outgoing, Budget& budget, Instant now);
+  [[nodiscard]] const RepairWait& repair_wait() const { return repair_wait_; }
   [[nodiscard]] bool awaits_repair() const { return stage_ == ForkStage::repairing && !room_; }
   void on_grant_reply(const wire::Header& header, wire::Reader reader);
   [[nodiscard]] uint64_t ticket() const { return child_.ticket; }
