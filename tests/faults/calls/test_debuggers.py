@@ -24,8 +24,9 @@ assert heap[:2] == b"yx"
 
 @pytest.mark.parametrize("process", [
     "parent",
+    # A page that the child evicts and takes back in that moment is writable.
     pytest.param("child", marks=pytest.mark.known_bug("debugger-cannot-write-in-a-child",
-                                                      shows="the write failed"))])
+                                                      shows="the write failed", depends_on_timing=True))])
 def test_it_can_write_a_page_that_the_program_has_written(rig, process):
     ended = execute([*rig.prefix(reserve="32M"), sys.executable, "-c", WRITE_THROUGH_PROC, process], check=False)
     assert ended.returncode == 0, ended.stderr
