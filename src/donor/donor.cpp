@@ -43,6 +43,7 @@ class Donor::Exchange {
   uint64_t generation;
   double credit;
   bool wants_tick = false;
+  const wire::Pace* pace = nullptr;  // Of a stream that goes on after this reply.
 
   // The `count` parts that the header announces. Nothing if they are not there, or are too many.
   template <wire::Part T>
@@ -259,6 +260,7 @@ Status Donor::serve_read(Exchange& exchange) {
   const auto asked = exchange.take_counted<PageItem>(wire::kMaxPagesPerMessage);
   if (read == nullptr || !asked || !exchange.at_end()) return Status::malformed;
   const CallerId& caller = exchange.request.caller;
+  exchange.pace = exchange.rest.take<wire::Pace>();
   const bool is_pull = read->ticket != 0;
   if (is_pull) exchange.generation = store_.generation(read->owner);
   if (!is_pull && !store_.joined(caller, exchange.header.stamp)) return Status::not_joined;
@@ -290,7 +292,9 @@ void Donor::send_pages(Exchange& exchange, Flow flow, std::span<const PageItem> 
   for (const Bytes part : parts) bytes += part.size();
   if (exchange.traffic == Traffic::bulk)
     exchange.credit = outbound_.spend(exchange.request.caller, flow, bytes, exchange.now);
-  const Bytes head = exchange.begin_reply(items.size()).put_all(items).bytes();
+  wire::Writer& reply = exchange.begin_reply(items.size()).put_all(items);
+  if (exchange.pace != nullptr) reply.put(*exchange.pace);
+  const Bytes head = reply.bytes();
   net::ReturnPath path = exchange.request.path;
   path.sealed_payload = flow == Flow::paging;  // A donor has no key to open them with.
   if (parts.size() == 1) {

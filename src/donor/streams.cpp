@@ -15,8 +15,8 @@ bool Streams::add(const net::Request& request, Instant now) {
   const auto* read = reader.take<wire::Read>();
   const auto items = reader.take<wire::PageItem>(header->count);
   const auto* pace = reader.take<wire::Pace>();
-  if (read == nullptr || items.empty() || items.size() > wire::kMaxPagesPerStream || pace == nullptr ||
-      pace->pages_per_reply == 0 || by_due_.size() == kMostStreams) {
+  if (read == nullptr || items.size() > wire::kMaxPagesPerStream || pace == nullptr ||
+      pace->pages_per_reply == 0 || pace->pages_per_reply >= items.size() || by_due_.size() == kMostStreams) {
     return false;
   }
   by_due_.emplace(
@@ -37,17 +37,18 @@ std::optional<net::Request> Streams::take(Instant now) {
   const size_t count = std::min(stream.pages_per_reply, stream.items.size() - stream.taken);
   stream.header.count = static_cast<uint16_t>(count);
   net::Request request = stream.request;
-  request.message = read_.clear()
-                        .put(stream.header)
-                        .put(stream.read)
-                        .put_all<wire::PageItem>(std::span(stream.items).subspan(stream.taken, count))
-                        .bytes();
+  read_.clear()
+      .put(stream.header)
+      .put(stream.read)
+      .put_all<wire::PageItem>(std::span(stream.items).subspan(stream.taken, count));
   stream.taken += count;
   if (stream.taken < stream.items.size()) {
+    read_.put(wire::Pace{static_cast<uint32_t>(count), static_cast<uint32_t>(stream.gap.count())});
     stream.planned_at += stream.gap;
     entry.key() = std::max(stream.planned_at, now + stream.gap * 3 / 4);  // A burst would queue on the link.
     by_due_.insert(std::move(entry));
   }
+  request.message = read_.bytes();
   return request;
 }
 

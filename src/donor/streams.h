@@ -9,7 +9,8 @@
 namespace farfence::donor {
 
 // One thread's *streams*: long reads that are to be answered in evenly spaced replies. It cuts each into
-// plain reads, and hands those out as they fall due. They are then served like any other.
+// plain reads, and hands those out as they fall due. They are then served like any other. All but the last
+// end with the Pace, for their replies to echo.
 class Streams {
  public:
   // False unless it is a well-formed stream, and there is room for it.

@@ -9,6 +9,7 @@
 #include "base/scheduling.h"
 #include "base/spinner.h"
 #include "base/thread_room.h"
+#include "host/link/reply_joiner.h"
 
 namespace farfence::host {
 namespace {
@@ -109,7 +110,7 @@ class PoolThreads::Thread final : public Worker {
 
   void sleep(const Pool::Rest& rest) {
     std::unique_lock lock(socket_mutex_);
-    const Instant until = std::min(rest.until, port_->next_due());
+    const Instant until = std::min({rest.until, port_->next_due(), joiner_.next_due()});
     lock.unlock();
     const int signals = rest.listen ? owner_.signals_of(pool_).epoll.get() : -1;
     bell_->sleep(until, port_->fd(), signals);
@@ -118,8 +119,10 @@ class PoolThreads::Thread final : public Worker {
   }
 
   std::optional<Bytes> receive() override {
-    const std::optional<net::Reply> reply = port_ ? port_->receive() : std::nullopt;
-    return reply ? std::optional(reply->message) : std::nullopt;
+    while (const std::optional<net::Reply> reply = port_ ? port_->receive() : std::nullopt) {
+      if (const auto joined = joiner_.add(reply->message, clock_now())) return joined;
+    }
+    return joiner_.next_due() == kNever ? std::nullopt : joiner_.take_overdue(clock_now());
   }
   void transmit(Address to, Traffic traffic, Bytes head, Bytes payload) override {
     port_->send(to, traffic, head, payload);
@@ -135,6 +138,7 @@ class PoolThreads::Thread final : public Worker {
   PoolThreads& owner_;
   Pool& pool_;
   std::unique_ptr<net::CallerPort> port_;
+  ReplyJoiner joiner_;
   SpinningMutex bell_mutex_;
   std::unique_ptr<Bell> bell_;
   std::atomic<int> tid_ = 0;

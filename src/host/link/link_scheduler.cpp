@@ -14,11 +14,13 @@ constexpr Duration kLongestTurn = 170us;
 constexpr Duration kLongestShortTurn = 100us;
 constexpr size_t kMostPagesPerShortTurn = 4 * wire::kMaxPagesPerMessage;
 constexpr Duration kNotWorthWaiting = 20us;  // For a turn that is put off: it takes a timer and a wake-up.
+constexpr double kPriceOfSlowStream =
+    1.1;  // Their messages collide now and then, so they must leave more room.
 constexpr Duration kUrgentReadMemory = 20ms;
 constexpr size_t kBytesPerPage = sizeof(wire::PageItem) + sizeof(wire::SealedPage);
 // These bound the burst when a flow's pages cease to shrink.
 constexpr size_t kLargestRefundForPage = kPageBytes * 7 / 8;
-constexpr size_t kTurnsOfRefund = 2;
+constexpr size_t kLargestRefund = 128 * kPageBytes;
 
 Duration time_for(double bytes, double rate) { return Duration(std::llround(1e9 * bytes / rate)); }
 
@@ -37,16 +39,16 @@ struct LinkScheduler::Pace {
   Duration burst;  // A flow that overslept may catch up by this much.
   size_t pages_per_read = wire::kMaxPagesPerMessage;
   size_t pages_per_write = wire::kMaxPagesPerMessage;
-  bool streams = true;
+  int stream_slowness = 1;  // A stream goes this many times slower than the link.
 };
 
 const LinkScheduler::Pace& LinkScheduler::pace_at(Instant now) const {
   static constexpr Pace kAlone{.share = 0.97, .burst = 200us};
   static constexpr Pace kBehindUrgentReads{.share = 0.9, .burst = 100us};
-  // A service's read queues behind bulk messages. Shorter ones cost the scans processor time, and streams
-  // overlap whenever a donor is late: journal/streams.md.
+  // A service's read queues behind bulk messages. Shorter ones cost the scans processor time. Fast streams
+  // would fill the link whenever two overlap, so about four slow ones run side by side: journal/streams.md.
   static constexpr Pace kAmongUrgentReads{
-      .share = 0.6, .burst = 20us, .pages_per_read = 5, .pages_per_write = 8, .streams = false};
+      .share = 0.6, .burst = 20us, .pages_per_read = 5, .pages_per_write = 8, .stream_slowness = 7};
   if (!urgent_reads_about(now)) return kAlone;
   return marks_work_.load(std::memory_order_relaxed) ? kBehindUrgentReads : kAmongUrgentReads;
 }
@@ -89,15 +91,16 @@ void LinkScheduler::book(Turn& turn, const Message& message, Instant now) {
   if (bytes_per_second_ == 0) return;
   const size_t copies = message.donors.size();
   const size_t refund = std::min(turn.refund_ / copies, message.pages * kLargestRefundForPage);
-  turn.refund_ =
-      copies * std::min(turn.refund_ / copies - refund, kTurnsOfRefund * pages_per_turn(now) * kPageBytes);
+  turn.refund_ = copies * std::min(turn.refund_ / copies - refund, kLargestRefund);
   const double bytes = bytes_of(message.pages) - static_cast<double>(refund);
   Side& side = sides_[static_cast<size_t>(message.direction)];
   const std::lock_guard lock(side.mutex);
   side.booked_at.store(now, std::memory_order_relaxed);
   turn.direction_ = message.direction;
   turn.credits_.clear();
-  turn.on_link_ = link_queue(side, now).add(message.rank, bytes * static_cast<double>(copies));
+  const bool is_slow_stream = pace_at(now).stream_slowness != 1 && message.pages > wire::kMaxPagesPerMessage;
+  turn.on_link_ = link_queue(side, now).add(
+      message.rank, bytes * (is_slow_stream ? kPriceOfSlowStream : 1) * static_cast<double>(copies));
   for (const DonorIndex donor : message.donors) {
     WeightedQueue& queue = credit_queue(side, donor, now);
     turn.credits_.push_back({donor, queue.add(message.rank, bytes)});
@@ -108,6 +111,7 @@ void LinkScheduler::book(Turn& turn, const Message& message, Instant now) {
   turn.pages_ += message.pages;
   if (turn.pages_ >= pages_per_message(message.direction, now)) turn.pages_ = 0;
   turn.earliest_ = turn.pages_ == 0 ? forecast(side, turn, now) : Instant{};
+  turn.wait_per_page_ = (std::max(turn.earliest_, now) - now) / std::max<size_t>(message.pages, 1);
 }
 
 bool LinkScheduler::has_come(Turn& turn, Rank rank, Instant now) {
@@ -159,22 +163,36 @@ size_t LinkScheduler::pages_per_message(Direction direction, Instant now) const 
                     direction == Direction::in ? pace.pages_per_read : pace.pages_per_write);
 }
 
-size_t LinkScheduler::pages_per_turn(Instant now) const {
-  return whole_messages_in(kLongestTurn, wire::kMaxPagesPerStream, now);
+size_t LinkScheduler::plan_turn(const Turn& turn, size_t queued, Rank rank, Instant now) {
+  if (pace_at(now).stream_slowness == 1) {
+    // One worker maps a whole turn. So the end of a batch, which its reader waits for, is shared among
+    // several.
+    return std::min(std::max(queued / 3, pages_per_short_turn(now)),
+                    whole_messages_in(kLongestTurn, wire::kMaxPagesPerStream, now));
+  }
+  // Single messages are spaced best, but on a fast link asking for each costs cores. A slow stream ends late,
+  // which only a long queue hides. Flows of one rank share by turns, so if one streams, all must.
+  constexpr double kFastLink = 16e9 / 8;
+  constexpr Duration kLongQueue = 1ms;
+  constexpr Duration kStreamFor = 20ms;
+  if (rank == Rank::batch && bytes_per_second_ >= kFastLink && turn.wait_per_page_ * queued >= kLongQueue)
+    slow_streams_until_ = now + kStreamFor;
+  const bool streams = rank == Rank::batch && now < slow_streams_until_.load();
+  return whole_messages_in(streams ? kLongestTurn / 2 : Duration{}, wire::kMaxPagesPerStream, now);
 }
 
 size_t LinkScheduler::pages_per_short_turn(Instant now) const {
   return whole_messages_in(kLongestShortTurn, kMostPagesPerShortTurn, now);
 }
 
-Duration LinkScheduler::time_of(size_t pages) const {
-  return bytes_per_second_ == 0 ? Duration{} : time_for(bytes_of(pages), bytes_per_second_);
+Duration LinkScheduler::time_to_stream(size_t pages, Instant now) const {
+  if (bytes_per_second_ == 0) return {};
+  return pace_at(now).stream_slowness * time_for(bytes_of(pages), bytes_per_second_);
 }
 
 size_t LinkScheduler::whole_messages_in(Duration time, size_t most_pages, Instant now) const {
   if (bytes_per_second_ == 0) return most_pages;
   const size_t message = pages_per_message(Direction::in, now);
-  if (!pace_at(now).streams) return message;
   return message * std::max<size_t>(std::min(pages_in(time), most_pages) / message, 1);
 }
 

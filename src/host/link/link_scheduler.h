@@ -42,6 +42,7 @@ class LinkScheduler {
     Instant earliest_{};
     size_t pages_ = 0;  // Sent since it last had to wait.
     size_t refund_ = 0;
+    Duration wait_per_page_{};  // After its last message.
     Direction direction_{};
     WeightedQueue::Place on_link_;
     absl::InlinedVector<Credit, kMaxCopies> credits_;
@@ -83,10 +84,11 @@ class LinkScheduler {
   void note_scans_miss() { sides_[static_cast<size_t>(Direction::in)].unbooked_pages += 1; }
   [[nodiscard]] bool urgent_reads_about(Instant now) const;
   [[nodiscard]] size_t pages_per_message(Direction direction, Instant now) const;
-  // How many a reader may ask for at once. More than a message come as a *stream*, which the donor paces.
-  [[nodiscard]] size_t pages_per_turn(Instant now) const;
+  // How many of its queued pages a reader is to ask for now. More than a message come as a *stream*, which
+  // the donor paces.
+  size_t plan_turn(const Turn& turn, size_t queued, Rank rank, Instant now);
   [[nodiscard]] size_t pages_per_short_turn(Instant now) const;
-  [[nodiscard]] Duration time_of(size_t pages) const;
+  [[nodiscard]] Duration time_to_stream(size_t pages, Instant now) const;
   // How many pages the link carries in this time.
   [[nodiscard]] size_t pages_in(Duration time) const;
   // How many pages a flow may have unanswered. The pace alone would fill any queue in front of a link that is
@@ -122,6 +124,7 @@ class LinkScheduler {
   std::atomic<bool> marks_work_ = false;
   std::array<Side, 2> sides_;
   alignas(64) std::atomic<Instant> misses_paid_at_{};
+  std::atomic<Instant> slow_streams_until_{};
   alignas(64) std::atomic<Instant> last_urgent_read_{};
 };
 

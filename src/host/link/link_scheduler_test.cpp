@@ -96,6 +96,29 @@ TEST(LinkScheduler, ReadAheadPaysForScansMissesButKeepsAThird) {
   }
 }
 
+// For flows that each keep so many pages queued, beside a service on a fast link.
+size_t pages_in_a_turn(size_t flows, size_t queued, Rank rank) {
+  constexpr DonorIndex kDonor = 0;
+  LinkScheduler link(25'000'000'000);
+  std::vector<LinkScheduler::Turn> turns(flows);
+  size_t pages = 0;
+  for (Instant now{1h}; now < Instant{1h + 10ms};) {
+    LinkScheduler::Turn& turn = *std::ranges::min_element(turns, {}, &LinkScheduler::Turn::earliest);
+    now = std::max(now, turn.earliest());
+    link.note_urgent_read(now);
+    pages = link.plan_turn(turn, queued, rank, now);
+    link.book(turn, {Direction::in, rank, pages, {&kDonor, 1}}, now);
+  }
+  return pages;
+}
+
+TEST(LinkScheduler, BesideAServiceOnlyBatchWorkThatMustWaitAnywayIsStreamed) {
+  EXPECT_EQ(pages_in_a_turn(1, 100, Rank::batch), 5);
+  EXPECT_EQ(pages_in_a_turn(1, 2000, Rank::batch), 60);
+  EXPECT_EQ(pages_in_a_turn(12, 100, Rank::batch), 60);
+  EXPECT_EQ(pages_in_a_turn(12, 2000, Rank::latency), 5);
+}
+
 // The part of kPagesPerSecond that a thread gets which misses again as soon as it may.
 double share_of_batch_misses(LinkScheduler& link, Instant start, bool beside_a_service) {
   double misses = 0;

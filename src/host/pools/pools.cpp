@@ -13,7 +13,7 @@ Pool::Settings settings_for(Job job, Pools::Cores cores) {
   const unsigned for_faults = std::max({cores.polling, cores.all / 8, 1U});
   const unsigned for_upkeep = std::clamp(cores.all / 2, std::min(cores.all, 2U), kMostUpkeepWorkers);
   // Every busy core slows the services' misses a little, through the kernel's locks and the shared caches.
-  const unsigned fifth = (cores.all + 2) / 5;
+  const unsigned eighth = cores.all / 8;
   // A miss is two visits.
   const auto from_misses = [&](double per_second) { return spins ? 2 * per_second : INFINITY; };
   const Duration linger = spins ? kWakeUp : Duration();
@@ -33,7 +33,7 @@ Pool::Settings settings_for(Job job, Pools::Cores cores) {
               .polls_from = from_misses(2000)};
     case Job::batch_faults:
       return {.staffing = {.most = for_faults, .margin = 1.1},
-              .beside_services = {.most = std::min(std::max(cores.all / 8, 2U), for_faults), .margin = 0.25},
+              .beside_services = {.most = std::min(std::max(cores.all / 6, 2U), for_faults), .margin = 0.25},
               .memory = 20ms,
               .patience = kShortVisit,
               .linger = linger,
@@ -45,7 +45,7 @@ Pool::Settings settings_for(Job job, Pools::Cores cores) {
               .linger = linger};
     case Job::batch_upkeep:
       return {.staffing = {.most = for_upkeep, .margin = 1},
-              .beside_services = {.most = std::min(for_upkeep, std::max(fifth, 4U)), .margin = 0.25},
+              .beside_services = {.most = std::min(for_upkeep, std::max(eighth, 3U)), .margin = 0.25},
               .memory = 5ms,
               .patience = kLongVisit,
               .linger = linger};

@@ -27,9 +27,7 @@ Instant ReadAheadQueue::next_turn() const {
 
 void ReadAheadQueue::take_turn(Lane& lane, Instant now) {
   if (!context_.link.has_come(turn_, rank(), now)) return;
-  // One worker maps a whole turn. So the end of a batch, which its reader waits for, is shared among several.
-  const size_t turn = std::min(std::max(queued_.size() / 3, context_.link.pages_per_short_turn(now)),
-                               context_.link.pages_per_turn(now));
+  const size_t turn = context_.link.plan_turn(turn_, queued_.size(), rank(), now);
   for (size_t asked = 0; asked < turn && !queued_.empty();) asked += ask_next(turn - asked, lane, now);
   ++turns_;
   last_turn_ = now;
@@ -88,7 +86,7 @@ size_t ReadAheadQueue::ask_next(size_t most, Lane& lane, Instant now) {
 void ReadAheadQueue::send(Flight flight, Lane& lane, Instant now) {
   const DonorIndex donor = flight.donor;
   const size_t per_reply = std::min(context_.link.pages_per_message(Direction::in, now), items_.size());
-  flight.ends_at = now + context_.link.time_of(items_.size() - per_reply);
+  flight.ends_at = now + context_.link.time_to_stream(items_.size() - per_reply, now);
   flight.due = flight.ends_at + abandon_read_ahead_after(context_.fleet.round_trip(donor));
   for (const Instant overdue = overdue_at(flight); const Page page : flight.pages)
     loads_.on_asked(page, donor, overdue);
@@ -102,8 +100,9 @@ void ReadAheadQueue::send(Flight flight, Lane& lane, Instant now) {
                                               .may_shorten = context_.run.compress ? 1U : 0})
                               .put_all<wire::PageItem>(items_);
   if (per_reply == items_.size()) return;
-  request.put(wire::Pace{.pages_per_reply = static_cast<uint32_t>(per_reply),
-                         .gap_ns = static_cast<uint32_t>(context_.link.time_of(per_reply).count())});
+  request.put(
+      wire::Pace{.pages_per_reply = static_cast<uint32_t>(per_reply),
+                 .gap_ns = static_cast<uint32_t>(context_.link.time_to_stream(per_reply, now).count())});
 }
 
 void ReadAheadQueue::on_reply(const Lane& lane) {
