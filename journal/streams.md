@@ -8,7 +8,7 @@ Figures are from AMD guests, over the **simulated** link of 25 Gbit/s. Unless th
 One request names up to 170 µs of the link, which is 120 pages. The donor's thread cuts it into plain reads, a message's time apart, and serves each like any other. So the store,
 the credit and the replies know nothing of streams. A thread keeps its own streams, which needs no lock and keeps their order.
 
-## Beside services, on one queue: rejected
+## Beside services, one fast stream at a time: rejected
 
 We hoped that donors would space messages more evenly than the host's timers do. In the first version (`23b36d1`) each stream booked a slot on the host's link, so that only one ran at a time, at 60%.
 Twelve services ran beside six scans. *Replayed* puts the messages through a queue by the kernel's times of their arrival. Perfect spacing would give 2.0 there.
@@ -27,8 +27,42 @@ Twelve services ran beside six scans. *Replayed* puts the messages through a que
 A trace showed donors pausing for 40-80 µs within a stream, whose end then overlapped the next. The simulated link adds to that: it counts a message from when a thread reads it,
 so a worker that wakes late makes a burst that no real link would see. We left that model as it is. By the replayed column the last row might win on a real network, and it deserves a trial there.
 
-So beside services, on a link with one queue, a request is still one message. Writes of five pages instead of eight lowered the wait on the way out from 2.8 µs to 1.5, but
+Writes of five pages instead of eight lowered the wait on the way out from 2.8 µs to 1.5, but
 three runs of the full host on a quiet machine had an access p99 of 77-79 µs with them and 74-76 without. They were not kept.
+
+## Beside services, slow streams side by side
+
+With a request for each message, five workers spent more time on turns than on replies: 88,000 turns a second of 28 µs, and 107,000 replies of 21. Their profile was flat, since each visit found the partition in another core's cache.
+The fast stream had failed because one worker cannot map pages at 60% of the link. So a stream of 60 pages now runs at a seventh of the link, and about four overlap.
+
+These are ranges of three runs on a quiet guest with 32 vCPUs, of `full-host --services 36 --size 24M --job-size 128M --duration 1s`. 0.5.0's miss path (`86264a3`) ran in between.
+The variants took turns within each run, by switches in a scratch build. The same variant's p99 fell by up to 10 µs in the course of a run, so small differences in that column mean little.
+
+| Twelve scans | Workers | Access p99, µs | A service's mean wait on the way in | Fetched, GiB/s | Host's cores | Donors' |
+|---|--:|--:|--:|--:|--:|--:|
+| None | | 45-59 | 0 | | 2.9-3.1 | 4.3 |
+| 0.5.0 | | 81-83 | | 1.42-1.54 | 8.2-8.5 | 6.6-6.9 |
+| Single messages; nine turns | 5 | 62-78 | 3-5 | 1.33-1.65 | 8.4-8.8 | 6.6-6.9 |
+| The same, on another guest | 3 | 59-65 | 1 | 0.86-0.92 | 6.2-6.3 | 5.8-5.9 |
+| Slow streams | 3 | 71-74 | 4-6 | 1.35-1.49 | 6.3-6.6 | 7.0-7.2 |
+| And replies joined in threes; six turns | 3 | 72-86 | 6-8 | 1.43-1.62 | 6.4-6.8 | 7.0-7.1 |
+| **And at 54% of the link** | 3 | 71-77 | 7 | 1.48-1.54 | 6.4-6.5 | 7.1 |
+| At 50% | 3 | 70-77 | 5 | 1.37-1.43 | 6.4-6.5 | 7.1 |
+| Messages of four pages, at 60% | 3 | 69-81 | 5-6 | 1.33-1.49 | 6.4-6.6 | 7.0-7.1 |
+| Five pages, at 60% | 2 | 58-72 | 2-4 | 0.89-1.09 | 5.2-5.5 | 6.7-6.9 |
+
+So the scans keep 0.5.0's rate on 77% of its cores. **The services pay about 3 µs more on the link than with single messages.** Random arrivals would explain a wait of 4 µs. The rest is probably the model's, as above.
+Streams of 30 or 120 pages, and at a quarter or a tenth of the link, differed by less than the runs did.
+
+Two scans of 512 MiB fetched 1.12-1.37 GiB/s on 6.4-6.7 cores, against 0.5.0's 1.15-1.20 on 8.3-8.7. A fourth worker gave them 1.38-1.52, and the services 4-5 µs more.
+
+We first let a flow stream once it had 375 pages queued. But a scan's window shrinks with its share of the link, so twelve scans seldom had that many. The test is now how long the queue will take.
+
+**What is left of the scans' harm.** With services' reads exempt from the link's queue, as a check, their p99 fell by 7-13 µs. Scans at a tenth of the link, which cause no wait there, still added 6-14 µs.
+So about half is not the link's. We suspect the shared caches, and vCPUs that share a core.
+
+**Look-up jobs** are bound by their workers. Three made 66-84 thousand misses a second, four 78-98 and five 100-102, against 0.5.0's 87-98. The services' p99 was 73-77, 70-78 and 79-85 µs, so they now get four.
+One run in which the guest lacked its CPUs is left out. If donors' batch readers spun for 30 µs instead of 10 ms, four donors saved 0.7 cores between them. That was not kept, since a lone batch run would then wake a donor at each miss.
 
 ## Alone
 
