@@ -35,7 +35,8 @@ inline constexpr size_t kMostDescriptors = 3 + kStripes;  // With one message.
 
 enum class Class : uint32_t { unstated, latency, batch };
 enum class Heap : uint8_t { far, local };
-enum class Wait : uint8_t { by_class, spin, sleep };  // For a page. The latency class spins.
+enum class Wait : uint8_t { by_class, spin, sleep };    // For a page. The latency class spins.
+enum class Commit : uint64_t { unstated, map, touch };  // When memory gets its room on donors.
 
 // A secret that the processes of one run share. The first Hello that bears it opens the run.
 using RunToken = std::array<uint64_t, 2>;
@@ -59,7 +60,8 @@ struct RunSpec {
   Name owner;                           // The program that is to own the reservation, if the user says.
   uint64_t compress = 0;                // Nonzero: its pages are compressed before they are sealed.
   uint64_t attaches_late = 0;           // Nonzero: a process attaches only once it needs far memory.
-  Spare<40> spare{};
+  Commit commit = Commit::unstated;     // The host's default.
+  Spare<32> spare{};
 
   [[nodiscard]] size_t copies_wanted() const { return copies != 0 ? copies : kLeastCopies; }
   [[nodiscard]] bool is_latency_class() const {

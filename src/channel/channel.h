@@ -69,9 +69,11 @@ struct Order {
 // unanswered call again from the start, so the caller only ever waits.
 
 enum class Call : uint32_t {
-  commit = 1,  // Backs every extent that the range touches, or none. Touching other extents raises SIGBUS.
-  release,     // Discards the range, then gives up every extent that lies wholly inside it.
-  discard,     // The range reads as zeros afterwards.
+  // Takes room for every extent that the range touches, or for none. Touching any other extent raises SIGBUS,
+  // unless it is marked `on_touch`.
+  commit = 1,
+  release,  // Discards the range, then gives up every extent that lies wholly inside it.
+  discard,  // The range reads as zeros afterwards.
   // Writes back the range's dirty pages, whose writes must be held. The answer's value is how many stayed.
   flush,
   // Stops orders, and commits a snapshot for a child; the answer's value is the child's ticket. Orders
@@ -86,6 +88,8 @@ enum class Call : uint32_t {
   fork_confirm,     // The answer's value is the ticket, if orders have been stopped ever since fork_begin.
   fork_try,         // As fork_begin, but it answers with no ticket rather than wait long for repair.
   lock,             // The answer's value is 1 if the process may have `locked_pages` locked.
+  fork_tidy,        // Comes before a fork. A flush of everything, if that would save the child much room.
+  no_addresses,  // The arena has no place for so many bytes. It is refused, so that it is told and counted.
 };
 
 enum class Refusal : uint32_t {
@@ -106,10 +110,11 @@ struct Mailbox {
   Call call;
   PageRange pages;
   std::atomic<uint32_t> fork_edges;  // By the process, for status. Odd throughout a fork, between calls too.
+  uint64_t bytes;                    // no_addresses
   alignas(64) std::atomic<uint32_t> answered;  // By the daemon, to equal `asked`. A shared futex.
   Refusal refusal;
   uint64_t value;
-  FixedText<160> reason;  // Of a refusal, for a person. Empty if the call itself was at fault.
+  FixedText<400> reason;  // Of a refusal, for a person. Empty if the call itself was at fault.
 };
 
 // ---- Drops: the process discards resident pages by itself, and the daemon learns of it when it next looks.
@@ -211,6 +216,14 @@ struct KillNotice {
   FixedText<320> reason;
 };
 
+// A write has found no room. The evictor tells the program's user, and raises SIGBUS in the thread.
+struct RefusedWrite {
+  std::atomic<bool> untold;  // Set by the daemon, after the rest. Cleared by the evictor.
+  int32_t thread;
+  Page page;
+  FixedText<400> reason;
+};
+
 // By the daemon, for a successor that finds the address space and no record of it.
 struct Members {
   uint64_t evictor_inode = 0;  // Of its pidfd, so never reused. Zero until the process is served.
@@ -230,9 +243,9 @@ struct Statistics {
   std::atomic<uint64_t> committed_pages;
 };
 
-// One bit for each page of the arena.
-struct PageBits {
-  std::array<std::atomic<uint64_t>, kArenaPages / 64> words;
+template <uint32_t Count>
+struct Bits {
+  std::array<std::atomic<uint64_t>, Count / 64> words;
 
   [[nodiscard]] bool test(Page page) const {
     return ((words[page / 64].load(std::memory_order_acquire) >> (page % 64)) & 1) != 0;
@@ -268,6 +281,10 @@ struct PageBits {
   }
 };
 
+// One for each page of the arena, or for each extent.
+using PageBits = Bits<kArenaPages>;
+using ExtentBits = Bits<kArenaExtents>;
+
 // A feature is used only while both ends have it. A process keeps its library, but its daemon may be replaced
 // at any moment, by an earlier one too.
 struct Ends {
@@ -291,6 +308,7 @@ struct Channel {
   std::atomic<uint32_t> assistants;     // By the process: threads that carry out orders beside the evictor.
   std::atomic<uint32_t> locked_pages;   // By the process, which calls `lock` whenever it raises this.
   std::atomic<bool> guarded_as_parent;  // By the daemon: `guarded` counts, though this may be no child.
+  std::atomic<bool> commits_on_touch;   // By the daemon: new mappings are to be marked `on_touch`.
   alignas(kPartBytes) std::array<Order, kOrders> orders;
   alignas(kPartBytes) Mailbox mailbox;
   alignas(kPartBytes) Drops drops;
@@ -300,6 +318,7 @@ struct Channel {
   alignas(kPartBytes) Previews previews;
   alignas(kPartBytes) Nudges nudges;
   alignas(kPartBytes) KillNotice kill_notice;
+  alignas(kPartBytes) RefusedWrite refused_write;
   alignas(kPartBytes) Members members;
   alignas(kPartBytes) Statistics statistics;
   alignas(kPartBytes) Striping striping;
@@ -321,6 +340,9 @@ struct Channel {
   alignas(kPageBytes) PageBits writable;
   // By the process: a file or other local memory is mapped here. The daemon leaves such a page alone.
   alignas(kPageBytes) PageBits foreign;
+  // By the process: the extent is in use, and gets room whenever a write needs that. A child of fork starts
+  // with its parent's bits.
+  alignas(kPageBytes) ExtentBits on_touch;
   alignas(kPageBytes) std::array<std::array<std::byte, kPageBytes>, kOutboxSlots> outbox;
 };
 

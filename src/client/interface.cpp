@@ -47,11 +47,13 @@ farfence_error obtain(size_t bytes, int protection, void** address) {
   Attachment* attachment = current_attachment();
   if (attachment == nullptr) return FARFENCE_ERROR_NOT_ATTACHED;
   if (bytes == 0 || address == nullptr) return FARFENCE_ERROR_INVALID;
-  if (bytes > kArenaBytes) return FARFENCE_ERROR_ADDRESS_SPACE;
   std::unique_lock lock(attachment->host.mutex);
   stop_if_mapped_over(attachment->arena);
-  const std::optional<PageRange> pages = attachment->arena.regions().find_free(pages_for(bytes));
+  const std::optional<PageRange> pages = attachment->arena.find_place(bytes);
   if (!pages) return FARFENCE_ERROR_ADDRESS_SPACE;
+  if (const farfence_error error =
+          protection != PROT_NONE ? attachment->arena.keep_room(*pages) : FARFENCE_OK)
+    return error;
   if (const farfence_error error = attachment->arena.map(*pages, protection)) return error;
   lock.unlock();  // The result may go to an absent page, and the mutex keeps signals out.
   *address = reinterpret_cast<void*>(attachment->arena.address_of(pages->first));
@@ -132,7 +134,8 @@ farfence_error farfence_allocate(size_t bytes, void** address) { return obtain(b
 farfence_error farfence_commit(void* address, size_t bytes) {
   return change_range(address, bytes, [](Arena& arena, PageRange pages) {
     stop_if_mapped_over(arena);
-    return arena.protect(pages, kReadWrite);
+    const farfence_error error = arena.keep_room(pages);
+    return error != FARFENCE_OK ? error : arena.protect(pages, kReadWrite);
   });
 }
 

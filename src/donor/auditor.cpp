@@ -50,8 +50,12 @@ void Auditor::answer(const Request& request, Responder& responder) const {
                         .count = static_cast<uint16_t>(request.items.size()),
                         .id = request.id,
                         .stamp = store_.generation(request.owner)});
-  for (const wire::AuditItem& item : request.items)
-    head.put(store_.audit(request.owner, request.audit, item));
+  for (const wire::AuditItem& item : request.items) {
+    wire::AuditResult result = store_.audit(request.owner, request.audit, item);
+    if (item.needs_room != 0 && !store_.make_writable({request.owner, item.copy}))
+      ++result.digest;  // So it fails.
+    head.put(result);
+  }
   responder.reply(request.path, head.bytes(), {});
 }
 

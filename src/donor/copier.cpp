@@ -58,8 +58,7 @@ void Copier::work(const std::stop_token& stop, net::ListenerPort& port) {
     const net::Request& request = queue.writes.front();
     lock.unlock();
     const auto clone = first_clone(request);
-    if (clone) store_.separate({request.caller, clone->copy});
-    const bool ready = !clone || !first_clone(request);
+    const bool ready = !clone || !store_.separate({request.caller, clone->copy}) || !first_clone(request);
     if (ready) serve_(port, request);
     lock.lock();
     if (ready) {

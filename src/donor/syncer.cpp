@@ -176,13 +176,15 @@ bool Syncer::audit_next(Responder& responder) {
   if (!job) return true;
 
   lock.unlock();
-  store_.forget_foreign_pages(job->key.owner, job->sync);
+  const bool usable = (job->sync.needs_room == 0 || store_.make_writable(job->key)) &&
+                      store_.forget_foreign_pages(job->key.owner, job->sync);
   // Conclusive here means that nothing is lacking, or that there is nobody to ask.
-  const Outcome audit =
+  Outcome audit =
       outcome_of(job->key, job->id, job->sync, has_source(job->sync) ? PageSet() : PageSet().set());
+  if (!usable) audit.result = {.lacking = bits_of(PageSet().set())};
   lock.lock();
   if (job->dropped) return true;
-  if (audit.header.status != Status::ok || audit.result.conclusive != 0) {
+  if (!usable || audit.header.status != Status::ok || audit.result.conclusive != 0) {
     finish(*job, audit, responder);
   } else {
     queued_[static_cast<size_t>(job->sync.rank)].push_back(job);

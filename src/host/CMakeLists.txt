@@ -41,6 +41,9 @@ add_library(farfence_pager STATIC
   paging/page_table.cpp
   paging/parents_copies.cpp
   paging/partition.cpp
+  paging/room/charge.cpp
+  paging/room/relatives.cpp
+  paging/room/write_room.cpp
   pools/pool.cpp
   pools/pooled_partition.cpp
   pools/pools.cpp
@@ -52,6 +55,7 @@ add_library(farfence_pager STATIC
   replicas/extent_map.cpp
   replicas/grants.cpp
   replicas/inquest.cpp
+  replicas/parting.cpp
   replicas/repair.cpp
   state/records.cpp)
 target_link_libraries(farfence_pager PUBLIC

@@ -25,6 +25,7 @@ struct Audit {
 struct AuditItem {
   CopyId copy = 0;
   PageBits wanted{};
+  uint64_t needs_room = 0;  // As in a sync.
 };
 
 struct AuditResult {

@@ -45,13 +45,21 @@ struct Grant {
   uint64_t drains_heard = 0;
 };
 
-// Granting a copy that exists changes nothing, and is ok.
+// Clones that are *read-only* take the room of one copy between them.
+enum class Sharing : uint8_t {
+  none,
+  share,  // The clone and its original become read-only.
+  part,   // The copy exists, and is to have room of its own. No clone up to `clone_of` may share it any more.
+};
+
+// Granting a copy that exists changes nothing, and is ok, unless it is to part.
 struct GrantItem {
   CopyId copy = 0;
   CopyId clone_of = 0;  // If not zero, the new copy starts as a snapshot of this one.
   Extent tag = 0;       // Decides the copy's ticket, and is echoed.
   Status status = Status::ok;
-  std::array<uint8_t, 3> unused{};
+  Sharing sharing = Sharing::none;
+  uint16_t attempt = 0;  // Echoed.
 };
 
 // The host may be paused, or its machine suspended, between its decision and the sending.

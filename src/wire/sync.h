@@ -34,6 +34,7 @@ struct Sync {
   std::array<SyncSource, kMaxSources> sources{};
   Version last_version = 0;  // The host's, when it noted `wanted`. Zero in a donor's own sync.
   std::array<Version, kExtentPages> wanted{};
+  uint64_t needs_room = 0;  // Nonzero: the copy must not stay read-only.
 
   // Such a page is later than the one wanted, but was not written here since. It is another copy's, as a
   // backup of a store in use can have it.

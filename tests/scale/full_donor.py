@@ -41,7 +41,7 @@ def fill(file, copies, unbacked):
         tenancy = struct.pack("I20x", copy)
         check = (xxh3(fields, len(fields), xxh3(tenancy, len(tenancy), 0)) << 1 | 1 << 63) % 2**64
         os.pwrite(file.fileno(), fields + tenancy + struct.pack("24xQ", check),
-                  store.COPY_RECORDS + copy // 64 * store.GROUP_BYTES + copy % 64 * 128)
+                  store.COPY_RECORDS + copy // 1024 * store.GROUP_BYTES + copy % 1024 * 128)
         if not unbacked:
             os.pwrite(file.fileno(), of_each_body, store.place_of_body(copy))
 

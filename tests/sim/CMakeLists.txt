@@ -15,7 +15,8 @@ add_test(NAME simulator.forgers COMMAND simulator 2000000001 $<IF:$<BOOL:${FARFE
 add_test(NAME simulator.three COMMAND simulator 3000000001 $<IF:$<BOOL:${FARFENCE_FUZZ}>,30,200>)
 add_test(NAME simulator.three.sieges COMMAND simulator 4000000001 $<IF:$<BOOL:${FARFENCE_FUZZ}>,3,20>)
 add_test(NAME simulator.three.forgers COMMAND simulator 5000000001 $<IF:$<BOOL:${FARFENCE_FUZZ}>,4,30>)
-set_tests_properties(simulator simulator.sieges simulator.forgers
+add_test(NAME simulator.touch COMMAND simulator 500000001 $<IF:$<BOOL:${FARFENCE_FUZZ}>,50,300>)
+set_tests_properties(simulator simulator.sieges simulator.forgers simulator.touch
   simulator.three simulator.three.sieges simulator.three.forgers PROPERTIES LABELS unit)
 
 farfence_fuzz_test(host_fuzz SOURCES host_fuzz.cpp LIBRARIES farfence_sim)

@@ -9,7 +9,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-SEEDS = {1: 500, 1_000_000_001: 40, 3_000_000_001: 200}  # The first of each kind, and as many as CTest runs.
+# The first of each kind, and as many as CTest runs.
+SEEDS = {1: 500, 500_000_001: 300, 1_000_000_001: 40, 3_000_000_001: 200}
 
 
 @dataclass(frozen=True)
@@ -47,6 +48,13 @@ BUGS = {
     ],
     "commit without a grant": [
         Edit("src/host/replicas/commitment.cpp", "!map_.write_targets(extent).empty()", "!map_.copies(extent).empty()"),
+    ],
+    "zeros are mapped writable before they have room": [
+        Edit("src/host/paging/context.h", "is_writable(page) && has_room(page)", "is_writable(page)"),
+    ],
+    "a fork shares an extent that has dirty pages": [
+        Edit("src/host/paging/calls/snapshot.cpp", "!context_.table.may_have_changed(extent)",
+             "context_.map.written(extent)"),
     ],
     "a page that its process discarded keeps its version": [
         Edit(DROPS, "table_.set_version(page, 0);", ""),

@@ -165,6 +165,7 @@ void Promises::after_daemon_step(const Service& service) {
   for (Extent extent = 0; extent < kExtents; ++extent) {
     // A child's clones are older than the child, and may both have been damaged already.
     if (is_new && damaged.count() > 1) check_extent(process, extent);
+    if (is_new && process.map->shared(extent)) ++stage_.tally["a process starts with a shared extent"];
     bool dropped_a_copy = false;
     for (size_t slot = 0; slot < host::kMaxCopies; ++slot) {
       const host::CopyRef now = process.record->extents[extent].copies[slot];
@@ -176,6 +177,7 @@ void Promises::after_daemon_step(const Service& service) {
     if (!process.map->committed(extent) || process.map->whole(extent)) spares.clear();
     for (const host::Copy& spare : process.map->spares(extent)) spares.insert(spare.id());
     dropped_a_copy |= spares.size() < spares_before;
+    if (dropped_a_copy && process.map->shared(extent)) ++stage_.tally["a shared extent loses a copy"];
     if (dropped_a_copy) check_extent(process, extent);
     if (!damage_needs_checks) check_labels_are_right(process, extent);
   }
@@ -238,10 +240,31 @@ void Promises::check_extent(Process& process, Extent extent) {
   const NamedCopies copies = copies_of(process, extent);
   DonorSet granted;
   for (const NamedCopy& copy : copies) granted.set(copy.donor->plan().id);
-  require(damaged.count() > 1 || in_two_domains(granted | damaged),
+  require(damaged.count() > 1 || in_two_domains(granted | damaged) || process.on_touch[extent],
           "commitment: extent {} of {} is committed, but granted only by donors {}", extent, process.name,
           granted.to_string());
   check_stored(process, used_pages(extent), copies);
+}
+
+// For an extent that has just been written.
+void Promises::check_room(const Process& process, Extent extent) const {
+  if (!covers(process) || !process.on_touch[extent] || damaged.count() > 1) return;
+  DonorSet granted;
+  for (const NamedCopy& copy : copies_of(process, extent)) {
+    if (copy.record->tenancy().read_only == 0) granted.set(copy.donor->plan().id);
+  }
+  require(in_two_domains(granted | damaged),
+          "commitment: extent {} of {} is written, but has room only on donors {}", extent, process.name,
+          granted.to_string());
+}
+
+// New room for three copies needs three domains.
+bool Promises::may_lack_room(const Process& process) const {
+  uint32_t taken = 0;
+  for (const DonorNode& donor : donors_)
+    taken += donor.store() != nullptr ? donor.store()->committed_extents() : 0;
+  return process.run->commit == channel::Commit::touch &&
+         (room_is_scarce || process.record->copies() > kLeastCopies || taken > kLargestCapacity / 2);
 }
 
 // ---- A process reads its own latest write.
@@ -258,7 +281,13 @@ void Promises::on_bus_error(Process& process, Page page) {
           process.name);
 }
 
-void Promises::on_stopped(const Process& process, std::string_view reason) const {
+void Promises::on_stopped(Process& process, std::string_view reason) const {
+  const bool for_parent = reason.find("its parent") != std::string_view::npos;
+  if (may_lack_room(process) && (for_parent || reason.starts_with("cannot write"))) {
+    stage_.note(process.name, for_parent ? "is killed for its parent's room" : "is killed for lack of room");
+    process.has_exited = true;
+    return;
+  }
   require(!covers(process), "progress: {} was stopped: {}", process.name, reason);
 }
 

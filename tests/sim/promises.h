@@ -23,9 +23,11 @@ class Promises {
 
   // Each of these is called at the steps that could break what it checks.
   void before_eviction(Process& process, Page page, channel::Action action);
+  void check_room(const Process& process, Extent extent) const;
+  [[nodiscard]] bool may_lack_room(const Process& process) const;
   void on_read(Process& process, Page page) const;
   void on_bus_error(Process& process, Page page);
-  void on_stopped(const Process& process, std::string_view reason) const;
+  void on_stopped(Process& process, std::string_view reason) const;
   void after_daemon_step(const Service& service);
   void after_request(const wire::Header& header, wire::Reader request);
   void check_page(Process& process, Page page);
@@ -49,6 +51,7 @@ class Promises {
   bool one_loss_at_a_time = false;
   // A process whose channel is scribbled on is promised nothing, and if donors lie, nobody is.
   std::function<bool(const Process&)> covers = [](const Process&) { return true; };
+  bool room_is_scarce = false;  // Or donors may long be out of reach.
 
  private:
   struct Watch {

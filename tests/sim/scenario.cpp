@@ -194,6 +194,8 @@ class Scenario {
       return programs_idle() && world_.promises.damaged.none() && world_.promises.hosts_claim_recovery() &&
              std::ranges::none_of(world_.donors, &DonorNode::knows_an_earlier_boot);
     };
+    if (stage_.commits_on_touch && mischief_.dead_donor() != nullptr && !wait_until(recovered))
+      stage_.schedule.run_for(host::WriteRoom::kPatienceWithOutage);
     if (!wait_until(recovered) && add_room_if_overfull()) wait_until(recovered);
     require(recovered(), "repair: no recovery after the faults:{}", describe());
     world_.promises.check_everything();
@@ -237,7 +239,7 @@ class Scenario {
     world_.for_each_process([&](Process& process) {
       process.program->commit(0, kExtents, [&](channel::Refusal refusal) {
         require(refusal != channel::Refusal::none || process.committed.all() ||
-                    world_.living_domains() >= process.record->copies(),
+                    process.channel().commits_on_touch || world_.living_domains() >= process.record->copies(),
                 "commitment: {} gets memory from too few domains", process.name);
         require(refusal == channel::Refusal::none || world_.living_domains() < process.record->copies() ||
                     copies_held() > kLargestCapacity / 2,
@@ -272,7 +274,7 @@ class Scenario {
     size_t copies = 0;
     world_.for_each_process([&](const Process& process) {
       for (Extent extent = 0; extent < kExtents; ++extent) {
-        if (process.committed[extent])
+        if (process.on_touch[extent] ? process.map->committed(extent) : process.committed[extent])
           copies += process.map->whole(extent) ? process.record->copies() : kLeastCopies;
       }
     });

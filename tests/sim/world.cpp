@@ -8,7 +8,9 @@ World::World(uint64_t seed, Tally& tally)
     : stage(seed, tally),
       is_besieged(seed % kFirstWithThree >= kFirstSiege && seed % kFirstWithThree < kFirstForgery),
       has_forger(seed % kFirstWithThree >= kFirstForgery),
-      is_tight(stage.dice.chance(0.25)) {
+      is_tight(stage.dice.chance(seed % kFirstSiege >= kFirstTouch ? 0.5 : 0.25)) {
+  stage.commits_on_touch = seed % kFirstSiege >= kFirstTouch;
+  promises.room_is_scarce = is_tight || is_besieged;
   stage.network.conditions.latency = stage.dice.chance(0.8) ? 5us : stage.draw(20us, 3ms);
   stage.has_third_copies = seed >= kFirstWithThree;
   const uint32_t donor_count = stage.between(3, is_besieged || stage.has_third_copies ? 7 : 5);

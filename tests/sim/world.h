@@ -9,6 +9,8 @@ inline constexpr uint64_t kFirstSiege = 1'000'000'000;
 inline constexpr uint64_t kFirstForgery = 2'000'000'000;  // From here on, a donor forges pages instead.
 // From here on those three kinds come again, with at least three domains, and most runs keep three copies.
 inline constexpr uint64_t kFirstWithThree = 3'000'000'000;
+// In the later half of each kind, most runs commit on touch.
+inline constexpr uint64_t kFirstTouch = 500'000'000;
 
 // A small fleet drawn from a seed: three to five donors, and one or two hosts with a few processes each.
 struct World {

@@ -47,6 +47,8 @@ channel::RunSpec spec_from(const Invocation& call) {
     spec.run_class = settings.get("class") == "latency" ? channel::Class::latency : channel::Class::batch;
   }
   if (settings.has("copies")) spec.copies = std::stoul(settings.get("copies"));
+  if (settings.has("commit"))
+    spec.commit = settings.get("commit") == "touch" ? channel::Commit::touch : channel::Commit::map;
   if (settings.has("wait"))
     spec.wait = settings.get("wait") == "spin" ? channel::Wait::spin : channel::Wait::sleep;
   if (settings.get("heap") == "local") {
@@ -98,6 +100,8 @@ Command run_command() {
       {"owner", Type::name, "The program that owns the reservation, or the first words of its command"},
       {"divide-reservation", Type::flag,
        "Its processes divide the reservation by need; otherwise one owns it"},
+      choice_of("commit", "map|touch",
+                "Take donors' room when memory is mapped, or when it is written (default: the host's)"),
       choice_of("heap", "far|local", "With local, only what the program gets from libfarfence is far", "far"),
       choice_of("attach", "late|at-once", "With late, a process is not paged while it is small", "late"),
       choice_of("wait", "spin|sleep", "How a thread waits for a page (default: the latency class spins)"),

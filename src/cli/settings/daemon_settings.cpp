@@ -142,6 +142,7 @@ Options host_options() {
              {"socket", Type::path, "Where programs attach", channel::kDefaultSocketPath},
              {"state-dir", Type::path, "Page tables, on tmpfs", "/run/farfence/state"},
              {"identity-dir", Type::path, "This host's identity, on disk", "/var/lib/farfence"},
+             choice_of("commit", "map|touch", "When a run that does not say takes donors' room", "map"),
              {"process-commit-limit", Type::size, "The most far memory for one process", "128GiB"},
              {"user-reserve-limit", Type::size, "The most cache that one user, root aside, may reserve"},
              {"user-commit-limit", Type::size, "The most far memory for one user, root aside"},
@@ -202,6 +203,7 @@ Result<host::HostOptions> host_from(const Settings& settings) {
     return settings.blame("socket", fmt::format("a socket's path has at most {} bytes", kLongestSocketPath));
   host->state_dir = settings.get("state-dir");
   host->identity_dir = settings.get("identity-dir");
+  if (settings.get("commit") == "touch") host->commit = channel::Commit::touch;
   host->process_commit_limit_bytes = settings.get<uint64_t>("process-commit-limit");
   host->user_reserve_limit_bytes = settings.get_or<uint64_t>("user-reserve-limit", UINT64_MAX);
   host->user_commit_limit_bytes = settings.get_or<uint64_t>("user-commit-limit", UINT64_MAX);

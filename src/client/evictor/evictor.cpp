@@ -42,6 +42,7 @@ MaybeFailure confine_this_thread() {
     filter.add(SYS_prctl, SECCOMP_RET_ALLOW, {equals(lower_half(0), option)});
   for (const int number : {SYS_pidfd_getfd, SYS_statx})
     filter.add(number, SECCOMP_RET_ALLOW, {});  // kill_notice.h
+  filter.add(SYS_rt_tgsigqueueinfo, SECCOMP_RET_ALLOW, {equals(lower_half(0), sys(SYS_getpid))});
   // For assistants.
   filter.add(SYS_clone, SECCOMP_RET_ALLOW, {equals(lower_half(0), kThread, ~CLONE_UNTRACED)});
   filter.add(SYS_mprotect, SECCOMP_RET_ALLOW, {equals(lower_half(2), kReadWrite)});
@@ -204,6 +205,8 @@ void Evictor::serve() {
     }
     const bool worked = assistants_.carry_out_order();
     if (phase_ == on_errand) do_errand();
+    if (channel.refused_write.untold)
+      fail_write(channel.refused_write, ready_.arena_address, remover_.own_pidfd());
     if (channel.kill_notice.untold) {
       tell_of_kill(channel.kill_notice, remover_.own_pidfd());
       ring_doorbell(ready_.doorbell);

@@ -87,6 +87,14 @@ farfence_error Arena::map(PageRange pages, int protection, Contents contents) {
   return FARFENCE_OK;
 }
 
+std::optional<PageRange> Arena::find_place(size_t bytes) {
+  const auto found = bytes <= kArenaBytes ? regions_.find_free(pages_for(bytes)) : std::nullopt;
+  if (found) return found;
+  host_.evictor.channel().mailbox.bytes = bytes;
+  host_.call(channel::Call::no_addresses);
+  return std::nullopt;
+}
+
 // Whether RLIMIT_DATA lets the pages become writable. If they have contents to lose, free pages are tried.
 bool Arena::kernel_would_open(PageRange pages) const {
   bool has_contents = false;
@@ -203,10 +211,9 @@ void Arena::discard(PageRange pages) {
   regions_.for_each(pages, [&](Region region) {
     if (!region.usage.backed || region.usage.unreachable_zeros) return;
     region.usage.backed = region.usage.protection != PROT_NONE;
-    if (!region.usage.backed) {
-      host_.evictor.read_only_pages().unmark(region.pages);
-      regions_.assign(region.pages, region.usage);
-    }
+    if (region.usage.backed) return commitment_.give_back(region.pages);
+    host_.evictor.read_only_pages().unmark(region.pages);
+    regions_.assign(region.pages, region.usage);
     commitment_.empty(region.pages);
   });
 }

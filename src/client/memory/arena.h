@@ -78,6 +78,12 @@ class Arena {
   // which they do are replaced at once.
   [[nodiscard]] bool prepare_to_take_back(PageRange pages, int protection) const;
 
+  // See Commitment.
+  farfence_error take_room(PageRange pages) { return commitment_.take_room(pages); }
+  farfence_error keep_room(PageRange pages) { return commitment_.keep_room(pages); }
+  // A place for a new mapping. If there is none, the refusal is told and counted.
+  std::optional<PageRange> find_place(size_t bytes);
+
   // For far pages.
   farfence_error protect(PageRange pages, int protection);
   void discard(PageRange pages);

@@ -37,7 +37,13 @@ farfence_error Commitment::back(PageRange pages) {
   const Extents extents = touched_by(pages);
   if (const uint32_t missing = extents.end - extents.first - count_committed(extents)) {
     if (bands_may_change_) stripe(extents, committed_.count() + missing);
-    if (const farfence_error error = host_.call(Call::commit, pages)) return error;
+    if (host_.evictor.channel().commits_on_touch) {
+      for (Extent extent = extents.first; extent < extents.end; ++extent) {
+        if (!committed_[extent]) on_touch().set(extent, true);
+      }
+    } else if (const farfence_error error = host_.call(Call::commit, pages)) {
+      return error;
+    }
     set_committed(extents, true);
   }
   // A fault that raced with the end of their last use may have left a page or poison.
@@ -46,6 +52,26 @@ farfence_error Commitment::back(PageRange pages) {
     if (unused && !host_.evictor.channel().used.all(false, region.pages)) clear(region.pages);
   });
   return FARFENCE_OK;
+}
+
+farfence_error Commitment::take_room(PageRange pages) {
+  const Extents extents = touched_by(pages);
+  if (count_committed(extents) != extents.as_range().count) {
+    if (const farfence_error error = back(pages)) return error;
+  }
+  return on_touch().all(false, extents.as_range()) ? FARFENCE_OK : host_.call(Call::commit, pages);
+}
+
+farfence_error Commitment::keep_room(PageRange pages) {
+  const farfence_error error = take_room(pages);
+  if (error == FARFENCE_OK) on_touch().set(touched_by(pages).as_range(), false);
+  return error;
+}
+
+void Commitment::give_back(PageRange pages) {
+  const Extents whole{extent_of(pages.first + kExtentPages - 1), extent_of(pages.end())};
+  if (whole.first >= whole.end || !on_touch().all(true, whole.as_range())) return empty(pages);
+  insist(Call::release, pages);
 }
 
 void Commitment::clear(PageRange pages) {
@@ -81,8 +107,8 @@ void Commitment::keep_spare(Extents extents) {
   for (Extent extent = old.first; extent < old.end; ++extent) {
     const bool still_spare = extent >= extents.first && extent < extents.end;
     if (still_spare || !committed_[extent] || needed(extent)) continue;
+    set_committed({extent, extent + 1}, false);
     host_.call(Call::release, pages_of(extent));
-    committed_[extent] = false;
   }
 }
 
@@ -100,6 +126,7 @@ bool Commitment::needed(Extent extent) const {
 
 void Commitment::set_committed(Extents extents, bool committed) {
   has_released_ |= !committed;
+  if (!committed) on_touch().set(extents.as_range(), false);
   for (Extent extent = extents.first; extent < extents.end; ++extent) committed_[extent] = committed;
 }
 

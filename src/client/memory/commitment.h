@@ -7,7 +7,8 @@
 
 namespace farfence::client {
 
-// Which extents the donors have granted. It spares the calls to the daemon that would change nothing.
+// Which extents the donors have granted, or will be asked for at their first write. It spares the calls to
+// the daemon that would change nothing.
 //
 // An extent that holds foreign pages is never released, since releasing it would unmap them.
 class Commitment {
@@ -16,6 +17,12 @@ class Commitment {
 
   // Commits every extent that the pages touch, or none. Those that were not backed read as zeros.
   farfence_error back(PageRange pages);
+  // The same, but they have their room now, until a fork or `give_back`.
+  farfence_error take_room(PageRange pages);
+  // The same for as long as they are in use.
+  farfence_error keep_room(PageRange pages);
+  // Empties pages that stay backed. Whole extents that can get their room again give it up.
+  void give_back(PageRange pages);
 
   // Makes the pages read as zeros, and releases those of their extents that the regions no longer need.
   // The regions give all of these pages the same usage.
@@ -30,12 +37,15 @@ class Commitment {
   struct Extents {
     Extent first = 0;
     Extent end = 0;
+
+    [[nodiscard]] PageRange as_range() const { return {first, end - first}; }
   };
 
   static Extents touched_by(PageRange pages) {
     return {extent_of(pages.first), extent_of(pages.end() - 1) + 1};
   }
   [[nodiscard]] uint32_t count_committed(Extents extents) const;
+  [[nodiscard]] channel::ExtentBits& on_touch() const { return host_.evictor.channel().on_touch; }
   [[nodiscard]] bool needed(Extent extent) const;
   void set_committed(Extents extents, bool committed);
   void insist(channel::Call call, PageRange pages);

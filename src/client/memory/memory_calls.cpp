@@ -86,7 +86,7 @@ long MemoryCalls::mmap(uintptr_t address, size_t bytes, int protection, int flag
   const bool vacant = wanted.wholly_inside() && arena_.regions().all_free(wanted.inside);
 
   if ((flags & kFixed) == 0 && !vacant && far && new_mappings_far_) {
-    const auto found = bytes <= kArenaBytes ? arena_.regions().find_free(pages_for(bytes)) : std::nullopt;
+    const auto found = arena_.find_place(bytes);
     return found ? map_far(span_of(*found), protection, flags) : -ENOMEM;
   }
   if ((flags & kFixed) == 0 ? !vacant : wanted.outside())

@@ -46,7 +46,9 @@ long Mover::take_to(PageRange vacant) {
     const Hold arriving = arena_.hold_access(vacant);
     if (arena_.map(vacant, kReadWrite, Arena::Contents::to_come) != FARFENCE_OK) return -ENOMEM;
     taken_ = {vacant.first, 0};
-    result = carry(source_, vacant.first, Users::any);
+    // The source needs room too, in case its pages have to be put back.
+    const bool has_room = take_room(source_, source_.first) && take_room(source_, vacant.first);
+    result = has_room ? carry(source_, vacant.first, Users::any) : -ENOMEM;
   }
   if (result == 0) {
     vacate_until(source_.end(), Users::any);
@@ -59,7 +61,8 @@ long Mover::take_to(PageRange vacant) {
 
 long Mover::pass_on(PageRange to, int protection) {
   const Hold arriving = arena_.hold_access(to);
-  if (arena_.map(to, protection, Arena::Contents::to_come) != FARFENCE_OK) return -ENOMEM;
+  if (!take_room(taken_, to.first) || arena_.map(to, protection, Arena::Contents::to_come) != FARFENCE_OK)
+    return -ENOMEM;
   carry_surely(taken_, to.first);
   return 0;
 }
@@ -84,6 +87,28 @@ void Mover::put_back() {
   carry_surely(taken_, source_.first);
 }
 
+// Pages arrive dirty, and without a fault. Neighbouring extents are asked for together.
+bool Mover::take_room(PageRange from, Page to) {
+  PageRange wanted;
+  const auto take_wanted = [&] { return wanted.count == 0 || take_room(std::exchange(wanted, {})); };
+  const long result = for_each_used(arena_, from, [&](PageRange run) -> long {
+    const Page first = to + (run.first - from.first);
+    if (extent_of(first) > extent_of(wanted.end() - 1) + 1 && !take_wanted()) return -ENOMEM;
+    if (wanted.count == 0) wanted.first = first;
+    wanted.count = first + run.count - wanted.first;
+    return run.count;
+  });
+  return result == 0 && take_wanted();
+}
+
+bool Mover::take_room(PageRange pages) {
+  if (with_room_.contains(pages.first) && with_room_.contains(pages.end() - 1)) return true;
+  if (arena_.take_room(pages) != FARFENCE_OK) return false;
+  const Page first = first_page_of(extent_of(pages.first));
+  with_room_ = {first, first_page_of(extent_of(pages.end() - 1) + 1) - first};
+  return true;
+}
+
 // `to` is held and empty.
 long Mover::carry(PageRange from, Page to, Users users) {
   return for_each_used(arena_, from,
@@ -100,6 +125,7 @@ long Mover::carry_first(PageRange run, Page to, Users users) {
   constexpr uint32_t kWorthMoving = 16;
   constexpr int kTries = 20;
   constexpr timespec kPause{.tv_sec = 0, .tv_nsec = 1'000'000};
+  if (!take_room({to, run.count})) return -ENOMEM;  // Reads may have brought more pages into use.
   if (arena_.is_resident({run.first, std::min(run.count, kWorthMoving)})) {
     if (const uint32_t moved = move(run, to, users)) return moved;
   }

@@ -27,6 +27,8 @@ class Mover {
  private:
   enum class Users : uint8_t { caller, any };
 
+  bool take_room(PageRange from, Page to);
+  bool take_room(PageRange pages);
   long carry(PageRange from, Page to, Users users);
   void carry_surely(PageRange from, Page to);
   long carry_first(PageRange run, Page to, Users users);
@@ -36,6 +38,7 @@ class Mover {
 
   Arena& arena_;
   const PageRange source_;
+  PageRange with_room_;
   Hold writes_;
   Hold vacated_;     // The start of the source, where pages may be gone.
   PageRange taken_;  // Where those pages are.

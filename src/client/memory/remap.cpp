@@ -106,7 +106,6 @@ long MemoryCalls::remap_far(const Span& from, const Span& to, int flags, Usage u
   if (usage.locked && !may_lock_more(added)) return -EAGAIN;
   Span destination = to;
   if ((flags & MREMAP_FIXED) == 0) {
-    if (to.bytes > kArenaBytes) return -ENOMEM;
     const Span growth = span_of(from.end(), to.bytes - from.bytes);
     if (growth.wholly_inside() && arena_.regions().all_free(growth.inside)) {
       if (arena_.map(growth.inside, usage.protection) != FARFENCE_OK) return -ENOMEM;
@@ -114,12 +113,11 @@ long MemoryCalls::remap_far(const Span& from, const Span& to, int flags, Usage u
       return static_cast<long>(from.address);
     }
     if ((flags & MREMAP_MAYMOVE) == 0) return -ENOMEM;
+    const std::optional<PageRange> place = arena_.find_place(to.bytes);
+    if (!place) return -ENOMEM;
     // Leaves room to grow in place, or a block that grows by steps would be copied at each.
-    const auto count = static_cast<uint32_t>(to.bytes / kPageBytes);
-    std::optional<PageRange> room = arena_.regions().find_free(4 * count);
-    if (!room) room = arena_.regions().find_free(count);
-    if (!room) return -ENOMEM;
-    destination = span_of(PageRange{room->first, count});
+    destination =
+        span_of(PageRange{arena_.regions().find_free(4 * place->count).value_or(*place).first, place->count});
   }
 
   if (!SpareMappings::suffice()) return -ENOMEM;

@@ -16,6 +16,8 @@ namespace {
 
 constexpr size_t kVastBytes = size_t{240} << 30;  // More would leave no room for the rest of the program.
 constexpr PageRange kVastPlace{kArenaPages / 4, kArenaPages / 4 * 3};
+// As much as a process may write by default. Kuzu also maps most of the machine's size beside it.
+constexpr PageRange kVastOpenPlace{kArenaPages / 2, kArenaPages / 2};
 
 // A compiler such as LuaJIT's must reach its own code with 32-bit jumps, and asks until it gets such a place.
 bool is_for_code_nearby(uintptr_t hint, size_t bytes) {
@@ -37,16 +39,17 @@ bool is_for_low_java_heap(uintptr_t address, int protection, int flags) {
          dl_iterate_phdr(is_jvm, nullptr) != 0;
 }
 
-// InnoDB, .NET and GHC reserve more than fits, and use it from the bottom. So it begins in the arena.
-std::optional<long> reserve_past_arena(Attachment& attachment, size_t bytes) {
+// InnoDB, .NET, GHC and Kuzu map more than fits, and use it from the bottom. So it begins in the arena.
+std::optional<long> reserve_past_arena(Attachment& attachment, size_t bytes, int protection) {
   const std::lock_guard lock(attachment.host.mutex);
   Arena& arena = attachment.arena;
-  if (!arena.regions().all_free(kVastPlace)) return std::nullopt;
-  const size_t rest_bytes = bytes - bytes_of(kVastPlace.count);
+  const PageRange place = protection == PROT_NONE ? kVastPlace : kVastOpenPlace;
+  if (!arena.regions().all_free(place)) return std::nullopt;
+  const size_t rest_bytes = bytes - bytes_of(place.count);
   const long rest =
-      sys_mmap(arena.address_of(kArenaPages), rest_bytes, PROT_NONE, kAnonymous | MAP_FIXED_NOREPLACE);
+      sys_mmap(arena.address_of(kArenaPages), rest_bytes, protection, kAnonymous | MAP_FIXED_NOREPLACE);
   if (rest < 0) return -ENOMEM;
-  if (arena.map(kVastPlace, PROT_NONE) == FARFENCE_OK) return arena.address_of(kVastPlace.first);
+  if (arena.map(place, protection) == FARFENCE_OK) return arena.address_of(place.first);
   sys(SYS_munmap, rest, rest_bytes);
   return -ENOMEM;
 }
@@ -63,7 +66,9 @@ std::optional<long> place_specially(Attachment& attachment, const Arguments& arg
     return std::nullopt;
   if (is_for_code_nearby(address, bytes))
     return SpareMappings::call_beside(attachment.host.mutex, SYS_mmap, arguments);
-  if (protection == PROT_NONE && bytes > kVastBytes) return reserve_past_arena(attachment, bytes);
+  if (bytes > kVastBytes && (protection == PROT_NONE || (protection == kReadWrite &&
+                                                         attachment.host.evictor.channel().commits_on_touch)))
+    return reserve_past_arena(attachment, bytes, protection);
   return std::nullopt;
 }
 

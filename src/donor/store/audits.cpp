@@ -74,20 +74,22 @@ std::optional<PageSet> Store::lacking(const CopyKey& key, std::span<const wire::
   }
 }
 
-void Store::forget_foreign_pages(const CallerId& owner, const wire::Sync& sync) {
+bool Store::forget_foreign_pages(const CallerId& owner, const wire::Sync& sync) {
   const CopyKey key{owner, sync.copy};
-  for (uint32_t offset = 0;; separate(key)) {
+  uint32_t offset = 0;
+  do {
     const std::shared_lock lock(catalog_mutex_);
     const auto* copy = catalog_.find(key);
-    if (copy == nullptr || copy->ticket != sync.ticket || !copy->body) return;
+    if (copy == nullptr || copy->ticket != sync.ticket || !copy->body) return true;
     for (; offset < kExtentPages; ++offset) {
       const wire::Version held = copy->body->labelled_version(offset);
       if (!sync.is_foreign(offset, held)) continue;
       if (copy->body->copies != 1) break;  // It may be a clone's page.
       copy->body->forget(offset, held);
     }
-    if (offset == kExtentPages) return;
-  }
+    if (offset == kExtentPages) return true;
+  } while (separate(key));
+  return false;
 }
 
 }  // namespace farfence::donor

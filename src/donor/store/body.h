@@ -80,6 +80,7 @@ class Body {
   std::shared_mutex writers;
   std::mutex parting;   // Held while it is copied for one of its clones.
   uint32_t copies = 0;  // One more meanwhile, so that it stays shared, and so unwritten.
+  uint32_t read_only_copies = 0;
 
  private:
   friend class BodyPool;
@@ -127,8 +128,8 @@ class BodyPool {
   // Called once, with a record that names each slot, or null. Returns the bodies in use, by slot.
   std::vector<std::shared_ptr<Body>> load(std::span<const layout::CopyRecord* const> users);
 
-  // In a slot before `end`. There is a body for every copy, but another thread may for a moment hold one that
-  // no copy has. So this may give null.
+  // In a slot before `end`. There is a body for all granted room, but another thread may for a moment hold
+  // one that no copy has. So this may give null.
   std::shared_ptr<Body> allocate(const CallerId& owner, uint64_t ticket, uint32_t end = UINT32_MAX);
   uint64_t draw_salt();
 

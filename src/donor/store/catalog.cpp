@@ -8,6 +8,7 @@ namespace farfence::donor {
 Catalog::Catalog(const Medium& medium, Tables& tables, BodyPool& pool) : view_(medium), tables_(tables) {
   load_owners();
   load_copies(pool);
+  drop_copies_beyond_room();
 }
 
 void Catalog::load_owners() {
@@ -32,7 +33,8 @@ void Catalog::load_copies(BodyPool& pool) {
   std::vector<const layout::CopyRecord*> users(slots);
   // A backup of a store in use can give one body to copies that are no clones.
   std::vector<uint32_t> disputed;
-  for (uint32_t slot = 0; slot < slots; ++slot) {
+  const uint32_t records = view_.records();
+  for (uint32_t slot = 0; slot < records; ++slot) {
     const layout::CopyRecord& record = view_.copy(slot);
     Owner* const owner = layout::is_intact(record) ? &owners_[record.owner] : nullptr;
     const bool is_free = owner == nullptr || owner->copies.contains(record.copy);
@@ -48,9 +50,6 @@ void Catalog::load_copies(BodyPool& pool) {
     const auto* other = std::exchange(users[tenancy.body], &record);
     if (other != nullptr && other->tenancy().salt != tenancy.salt) disputed.push_back(tenancy.body);
   }
-  // If the file was cut, these would come back to life as it grows.
-  for (uint32_t slot = slots; slot % layout::kGroupSlots != 0; ++slot)
-    tables_.write(view_.copy(slot).check, 0);
 
   for (const uint32_t body : disputed) users[body] = nullptr;
   const auto bodies = pool.load(users);
@@ -58,15 +57,53 @@ void Catalog::load_copies(BodyPool& pool) {
     for (auto& [copy_id, copy] : owner.copies) {
       const uint32_t body = view_.copy(copy.slot).tenancy().body;
       if (body < slots && bodies[body]) {
-        attach(copy, bodies[body]);
+        attach(copy, bodies[body], view_.copy(copy.slot).tenancy().read_only != 0);
       } else if (body != layout::kNoBody) {
-        write_record({id, copy_id}, copy, {});
+        write_record({id, copy_id}, copy, {}, false);
       }
     }
   }
 }
 
+// For a file that was cut. Those that have no pages go first.
+void Catalog::drop_copies_beyond_room() {
+  for (const bool with_pages : {false, true}) {
+    CopyKey key;
+    for (uint32_t left = copy_count(); left != 0 && room_taken_ > slots_; --left) {
+      key = *next_after(key);
+      if (const auto& body = find(key)->body; !body || (with_pages && body->copies > 1)) remove_copy(key);
+    }
+  }
+}
+
+void Catalog::set_slots(uint32_t slots) {
+  slots_ = slots;
+  if (free_copy_slots_.end() > slots * layout::kSlotRecords)
+    free_copy_slots_.shrink_to(slots * layout::kSlotRecords);
+  add_records(std::max(slots, free_copy_slots_.end()));
+}
+
+void Catalog::add_records(uint32_t end) {
+  // If the file was ever cut, old ones would come back to life.
+  constexpr layout::CopyRecord kZeros{.tenancies = {{{.body = 0}, {.body = 0}}}};
+  constexpr uint32_t kInPage = kPageBytes / sizeof(layout::CopyRecord);
+  for (uint32_t index = free_copy_slots_.end(); index < end || index % kInPage != 0; ++index) {
+    if (std::memcmp(&view_.copy(index), &kZeros, sizeof kZeros) != 0)
+      tables_.write(view_.copy(index), kZeros, 0);
+  }
+  tables_.set_records(end);
+  for (layout::Header* header : {&view_.front().spare_header, &view_.front().header})
+    tables_.write(header->records, end);
+  free_copy_slots_.grow_to(end);
+}
+
+uint32_t Catalog::slots_for_records(uint32_t least) const {
+  const uint32_t end = free_copy_slots_.end_of_use(least * layout::kSlotRecords);
+  return std::max(least, (end + layout::kSlotRecords - 1) / layout::kSlotRecords);
+}
+
 Catalog::Copy& Catalog::enter(Owner& owner, wire::CopyId id, Copy copy) {
+  ++room_taken_;
   owner.by_ticket.emplace(copy.ticket, id);
   if (wire::is_rescue(id)) ++owner.rescues_entered;
   return owner.copies[id] = std::move(copy);
@@ -114,29 +151,34 @@ void Catalog::remove_owner(const CallerId& id) {
   if (!node) return;
   for (auto& [copy_id, copy] : node.mapped().copies) {
     erase_record(copy.slot);
-    attach(copy, nullptr);
+    detach(copy);
   }
   erase_record(node.mapped());
 }
 
-void Catalog::add_copy(const CopyKey& key, uint64_t ticket, std::shared_ptr<Body> body) {
+bool Catalog::add_copy(const CopyKey& key, uint64_t ticket, std::shared_ptr<Body> body, bool read_only) {
+  const uint32_t most = slots_ * layout::kSlotRecords;
+  if (read_only && copy_count() + slots_ >= most + room_taken_) return false;  // Free room needs records too.
+  if (copy_count() == free_copy_slots_.end())
+    add_records(std::min(copy_count() + layout::kSlotRecords, most));
   const auto slot = free_copy_slots_.take();
-  FARFENCE_CHECK(slot);
+  if (!slot) return false;
   enter(owners_.at(key.owner), key.copy, {.slot = *slot, .ticket = ticket});
-  set_body(key, std::move(body));
+  set_body(key, std::move(body), read_only);
+  return true;
 }
 
 // The record lets go of the old body before the pool can hand that out again.
-void Catalog::set_body(const CopyKey& key, std::shared_ptr<Body> body) {
+void Catalog::set_body(const CopyKey& key, std::shared_ptr<Body> body, bool read_only) {
   Copy& copy = owners_.at(key.owner).copies.at(key.copy);
-  write_record(key, copy, body ? body->tenancy() : layout::Tenancy());
-  attach(copy, std::move(body));
+  write_record(key, copy, body ? body->tenancy() : layout::Tenancy(), read_only);
+  attach(copy, std::move(body), read_only);
 }
 
 void Catalog::name_next_tenancy(const CopyKey& key, uint64_t salt) {
   const Copy& copy = *find(key);
-  write_record(key, copy,
-               {.body = copy.body->slot(), .salt = salt, .former_salt = copy.body->tenancy().salt});
+  write_record(key, copy, {.body = copy.body->slot(), .salt = salt, .former_salt = copy.body->tenancy().salt},
+               copy.read_only);
 }
 
 void Catalog::remove_copy(const CopyKey& key) {
@@ -144,7 +186,7 @@ void Catalog::remove_copy(const CopyKey& key) {
   Owner& owner = owners_.at(key.owner);
   Copy& copy = owner.copies.at(key.copy);
   erase_record(copy.slot);
-  attach(copy, nullptr);
+  detach(copy);
   owner.by_ticket.erase({copy.ticket, key.copy});
   owner.copies.erase(key.copy);
 }
@@ -160,14 +202,23 @@ void Catalog::move_record_down(const CopyKey& key) {
   erase_record(std::exchange(owners_.at(key.owner).copies.at(key.copy).slot, *slot));
 }
 
-void Catalog::attach(Copy& copy, std::shared_ptr<Body> body) {
-  if (copy.body) --copy.body->copies;
+void Catalog::attach(Copy& copy, std::shared_ptr<Body> body, bool read_only) {
+  detach(copy);
   if (body && body->copies != 0) body->note_shared();
   if (body) ++body->copies;
+  if (!read_only || body->read_only_copies++ == 0) ++room_taken_;
   copy.body = std::move(body);
+  copy.read_only = read_only;
 }
 
-void Catalog::write_record(const CopyKey& key, const Copy& copy, const layout::Tenancy& tenancy) {
+void Catalog::detach(Copy& copy) {
+  if (copy.body) --copy.body->copies;
+  if (!copy.read_only || --copy.body->read_only_copies == 0) --room_taken_;
+  copy.body = nullptr;
+}
+
+void Catalog::write_record(const CopyKey& key, const Copy& copy, layout::Tenancy tenancy, bool read_only) {
+  tenancy.read_only = read_only ? 1 : 0;
   layout::CopyRecord record = tables_.read(view_.copy(copy.slot));
   if (record.check == 0) record = {.owner = key.owner, .copy = key.copy, .ticket = copy.ticket};
   const size_t other = 1 - record.check % 2;

@@ -24,7 +24,11 @@ class Catalog {
   struct Copy {
     uint32_t slot = 0;  // Of the record.
     uint64_t ticket = 0;
-    std::shared_ptr<Body> body;  // Null until the first write.
+    std::shared_ptr<Body> body;             // Null until the first write.
+    bool read_only = false;                 // Never without a body.
+    mutable wire::CopyId parted_after = 0;  // Kept only in memory. See wire::Sharing.
+
+    [[nodiscard]] bool shares_room() const { return read_only && body->read_only_copies > 1; }
   };
 
   struct Owner {
@@ -42,6 +46,8 @@ class Catalog {
   [[nodiscard]] const Owner* find(const CallerId& id) const;
   [[nodiscard]] const Copy* find(const CopyKey& key) const;
   [[nodiscard]] uint32_t copy_count() const { return free_copy_slots_.used(); }
+  // One slot for each copy, but only one for all of a body's read-only copies.
+  [[nodiscard]] uint32_t room_taken() const { return room_taken_; }
   // The first copy after `key`, going round.
   [[nodiscard]] std::optional<CopyKey> next_after(const CopyKey& key) const;
 
@@ -49,23 +55,30 @@ class Catalog {
   [[nodiscard]] bool put_owner(const layout::OwnerRecord& record);
   void remove_owner(const CallerId& id);
 
-  // The owner is known, the copy is not, and there are fewer copies than slots.
-  void add_copy(const CopyKey& key, uint64_t ticket, std::shared_ptr<Body> body);
-  void set_body(const CopyKey& key, std::shared_ptr<Body> body);
+  // The owner is known, and the copy is not. False if no record is left for it.
+  [[nodiscard]] bool add_copy(const CopyKey& key, uint64_t ticket, std::shared_ptr<Body> body,
+                              bool read_only);
+  void set_body(const CopyKey& key, std::shared_ptr<Body> body, bool read_only = false);
   // For a copy that has a body to itself.
   void name_next_tenancy(const CopyKey& key, uint64_t salt);
   void remove_copy(const CopyKey& key);
 
   // Moves a record to the first free slot, if that comes before its own.
   void move_record_down(const CopyKey& key);
-  FreeSlots& record_slots() { return free_copy_slots_; }
+  // The fewest slots, but no fewer than `least`, that have all the records in use.
+  [[nodiscard]] uint32_t slots_for_records(uint32_t least) const;
+  // After the medium has grown, or before it shrinks.
+  void set_slots(uint32_t slots);
 
  private:
   void load_owners();
   void load_copies(BodyPool& pool);
-  static Copy& enter(Owner& owner, wire::CopyId id, Copy copy);
-  static void attach(Copy& copy, std::shared_ptr<Body> body);
-  void write_record(const CopyKey& key, const Copy& copy, const layout::Tenancy& tenancy);
+  Copy& enter(Owner& owner, wire::CopyId id, Copy copy);
+  void drop_copies_beyond_room();
+  void add_records(uint32_t end);
+  void attach(Copy& copy, std::shared_ptr<Body> body, bool read_only);
+  void detach(Copy& copy);
+  void write_record(const CopyKey& key, const Copy& copy, layout::Tenancy tenancy, bool read_only);
   void erase_record(uint32_t slot);
   void erase_record(Owner& owner);
 
@@ -74,6 +87,8 @@ class Catalog {
   std::map<CallerId, Owner> owners_;
   std::vector<uint32_t> free_owner_slots_;
   FreeSlots free_copy_slots_;
+  uint32_t slots_ = view_.slots();
+  uint32_t room_taken_ = 0;
 };
 
 }  // namespace farfence::donor

@@ -10,6 +10,7 @@ namespace farfence::donor {
 // The lowest are used first, which leaves the end of a store free to be cut off.
 class FreeSlots {
  public:
+  [[nodiscard]] uint32_t end() const { return end_; }
   [[nodiscard]] uint32_t used() const { return end_ - free_.size(); }
   [[nodiscard]] uint32_t first() const { return free_.empty() ? end_ : *free_.begin(); }
 

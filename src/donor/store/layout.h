@@ -4,6 +4,7 @@
 // Spare words are zero. A release may give one a meaning, in which zero stands for "not known".
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstring>
 #include <optional>
@@ -26,7 +27,8 @@ struct Header {
   uint64_t draining = 0;  // kDraining, or anything else for no.
   // An operator's size, in extents, in the low half. It holds while the configured one is the high half.
   uint64_t resized = 0;
-  std::array<uint64_t, 26> spare{};
+  uint64_t records = 0;  // So many may be in use, or one for each slot if that is more.
+  std::array<uint64_t, 25> spare{};
 };
 
 // The donor that last opened the store.
@@ -55,7 +57,7 @@ inline constexpr uint32_t kNoBody = UINT32_MAX;
 // bear the salt, since a backup of a store in use can pair a record with the pages of another time.
 struct Tenancy {
   uint32_t body = kNoBody;
-  uint32_t spare = 0;
+  uint32_t read_only = 0;    // Of the copy. See wire::Sharing.
   uint64_t salt = 0;         // Random.
   uint64_t former_salt = 0;  // A label has this one if a kill came before its turn to be changed.
 };
@@ -93,8 +95,10 @@ struct Front {
 
 // Records and bodies alternate, so that a store grows and shrinks at its end. The last group may be short.
 inline constexpr uint32_t kGroupSlots = 64;
+inline constexpr uint32_t kSlotRecords = 16;  // For clones that take no room.
+inline constexpr uint32_t kGroupRecords = kGroupSlots * kSlotRecords;
 struct Group {
-  std::array<CopyRecord, kGroupSlots> copies;
+  std::array<CopyRecord, kGroupRecords> copies;
   std::array<Body, kGroupSlots> bodies;
 };
 
@@ -103,7 +107,7 @@ inline constexpr size_t kTrailingBytes = 1237;
 
 constexpr size_t groups_for(uint32_t slots) { return (size_t{slots} + kGroupSlots - 1) / kGroupSlots; }
 
-// A *slot* is the room for one record and one body. A store has one for each extent that it lends.
+// A *slot* is the room for one body and its records. A store has one for each extent that it lends.
 constexpr size_t bytes_for(uint32_t slots) {
   return sizeof(Front) + groups_for(slots) * sizeof(Group::copies) + slots * sizeof(Body) + kTrailingBytes;
 }
@@ -114,8 +118,8 @@ constexpr uint32_t slots_in(size_t bytes) {
   return in_groups / sizeof(Group) * kGroupSlots + in_last / sizeof(Body);
 }
 
-constexpr size_t offset_of_record(uint32_t slot) {
-  return sizeof(Front) + slot / kGroupSlots * sizeof(Group) + slot % kGroupSlots * sizeof(CopyRecord);
+constexpr size_t offset_of_record(uint32_t index) {
+  return sizeof(Front) + index / kGroupRecords * sizeof(Group) + index % kGroupRecords * sizeof(CopyRecord);
 }
 
 constexpr size_t offset_of_body(uint32_t slot) {
@@ -145,6 +149,11 @@ inline std::optional<Header> intact_header(const Front& front) {
   return std::nullopt;
 }
 
+// The rest are never read.
+inline uint32_t records_in_use(const Header& header, uint32_t slots) {
+  return std::clamp<uint64_t>(header.records, slots, uint64_t{slots} * kSlotRecords);
+}
+
 // Stores a word after everything before it and before everything after it, as a killed process is seen.
 inline void store_in_order(uint64_t& word, uint64_t value) {
   std::atomic_signal_fence(std::memory_order_seq_cst);
@@ -172,8 +181,9 @@ class View {
   [[nodiscard]] Front& front() const { return *reinterpret_cast<Front*>(start_); }
   [[nodiscard]] uint32_t slots() const { return slots_in(medium_.bytes().size()); }
   [[nodiscard]] uint32_t most_slots() const { return slots_in(medium_.most_bytes()); }
-  [[nodiscard]] CopyRecord& copy(uint32_t slot) const {
-    return *reinterpret_cast<CopyRecord*>(start_ + offset_of_record(slot));
+  [[nodiscard]] uint32_t records() const { return records_in_use(front().header, slots()); }
+  [[nodiscard]] CopyRecord& copy(uint32_t index) const {
+    return *reinterpret_cast<CopyRecord*>(start_ + offset_of_record(index));
   }
   [[nodiscard]] Body& body(uint32_t slot) const {
     return *reinterpret_cast<Body*>(start_ + offset_of_body(slot));

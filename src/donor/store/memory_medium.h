@@ -37,7 +37,8 @@ class MemoryMedium : public Medium {
     add(layout::bytes_of(view.front()));
     for (uint32_t slot = 0; slot < view.slots(); ++slot) {
       if (slot % layout::kGroupSlots == 0)
-        add(bytes().subspan(layout::offset_of_record(slot), sizeof(layout::Group::copies)));
+        add(bytes().subspan(layout::offset_of_record(slot * layout::kSlotRecords),
+                            sizeof(layout::Group::copies)));
       layout::Body& body = view.body(slot);
       const size_t before = used.size();
       add(layout::bytes_of(body.labels));

@@ -171,10 +171,10 @@ Result<> write_tables(const Fd& draft, const Plan& plan, const layout::Header& o
     layout::write_record(front->owners[slot++], owner, layout::check_of(owner));
   }
   FARFENCE_TRY(write_part(draft, 0, layout::bytes_of(*front)));
-  for (size_t slot = 0; slot < plan.copies.size(); slot += layout::kGroupSlots) {
+  for (size_t slot = 0; slot < plan.copies.size(); slot += layout::kGroupRecords) {
     const auto rest = std::span(plan.copies).subspan(slot);
     FARFENCE_TRY(write_part(draft, layout::offset_of_record(slot),
-                            std::as_bytes(rest.first(std::min<size_t>(rest.size(), layout::kGroupSlots)))));
+                            std::as_bytes(rest.first(std::min<size_t>(rest.size(), layout::kGroupRecords)))));
   }
   return {};
 }

@@ -1,4 +1,6 @@
 // A store takes memory until it has its size. It gives some back only when its size is lowered.
+#include <ranges>
+
 #include "base/units.h"
 #include "donor/store/store.h"
 
@@ -24,8 +26,7 @@ bool Store::grow() {
   if (out_of_memory_) return false;
   const std::lock_guard no_grants(granting_);
   const std::lock_guard lock(catalog_mutex_);
-  tables_.set_slots(slots);
-  catalog_.record_slots().grow_to(slots);
+  catalog_.set_slots(slots);
   pool_.grow_to(slots);
   slots_ = slots;
   return true;
@@ -41,7 +42,7 @@ bool Store::shrink() {
     to_move_.pop_back();
     move_body_down(key, end);
     const std::lock_guard lock(catalog_mutex_);
-    if (const auto* copy = catalog_.find(key); copy != nullptr && copy->slot >= end)
+    if (const auto* copy = catalog_.find(key); copy != nullptr && copy->slot >= end * layout::kSlotRecords)
       catalog_.move_record_down(key);
     if (!to_move_.empty()) return true;
   }
@@ -53,9 +54,8 @@ bool Store::shrink() {
     const std::lock_guard lock(catalog_mutex_);
     const uint32_t least =
         std::clamp<uint32_t>(size_, slots_ - std::min<uint32_t>(slots_, kSlotsAtOnce), slots_);
-    left = pool_.shrink_towards(catalog_.record_slots().end_of_use(least));
-    catalog_.record_slots().shrink_to(left);
-    tables_.set_slots(left);
+    left = pool_.shrink_towards(catalog_.slots_for_records(least));
+    catalog_.set_slots(left);
     shrunk = slots_.exchange(left) != left;
   }
   if (shrunk) {
@@ -66,13 +66,18 @@ bool Store::shrink() {
   const std::shared_lock lock(catalog_mutex_);
   for (const auto& [id, owner] : catalog_.owners()) {
     for (const auto& [copy_id, copy] : owner.copies) {
-      if (copy.slot >= end || (copy.body && copy.body->slot() >= end)) to_move_.push_back({id, copy_id});
+      if (copy.slot >= end * layout::kSlotRecords || (copy.body && copy.body->slot() >= end))
+        to_move_.push_back({id, copy_id});
     }
   }
+  std::ranges::stable_sort(to_move_, {}, [&](const CopyKey& key) {
+    const auto& body = catalog_.find(key)->body;
+    return body ? body->slot() : 0;
+  });
   return false;
 }
 
-// Clones part as they move.
+// Clones part as they move, unless they are read-only.
 void Store::move_body_down(const CopyKey& key, uint32_t end) {
   const std::shared_ptr<Body> old_body = binding_of(key).body;
   if (!old_body || old_body->slot() < end) return;
@@ -86,8 +91,17 @@ void Store::move_body_down(const CopyKey& key, uint32_t end) {
   body->fill_from(*old_body);
   const std::lock_guard lock(catalog_mutex_);
   --old_body->copies;
-  if (const auto* copy = catalog_.find(key); copy != nullptr && copy->body == old_body)
-    catalog_.set_body(key, body);
+  const auto* copy = catalog_.find(key);
+  if (copy == nullptr || copy->body != old_body) return;
+  if (!copy->read_only) return catalog_.set_body(key, body);
+  std::vector<CopyKey> clones{key};
+  for (const CopyKey& next : to_move_ | std::views::reverse) {
+    const auto* clone = catalog_.find(next);
+    if (clone == nullptr || clone->body != old_body) break;
+    if (clone->read_only) clones.push_back(next);
+  }
+  if (clones.size() != old_body->read_only_copies) return;  // The next listing has them all.
+  for (const CopyKey& clone : clones) catalog_.set_body(clone, body, /*read_only=*/true);
 }
 
 }  // namespace farfence::donor

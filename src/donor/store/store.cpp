@@ -19,6 +19,7 @@ void write_headers(layout::Front& front, const layout::Header& header) {
   for (layout::Header* place : {&front.spare_header, &front.header}) {
     place->draining = header.draining;
     place->resized = header.resized;
+    place->records = header.records;
     place->spare = header.spare;
     layout::write_record(*place, header, layout::check_of(header));
   }
@@ -84,7 +85,7 @@ Store::Store(Medium& medium, const Options& options)
 
 uint32_t Store::committed_extents() const {
   const std::shared_lock lock(catalog_mutex_);
-  return catalog_.copy_count();
+  return catalog_.room_taken();
 }
 
 void Store::set_draining(bool draining) {
@@ -141,7 +142,9 @@ void Store::grant(const CallerId& owner, const wire::Grant& grant, std::span<wir
     return;
   }
   // A clone can lie only beside its original, and leaves a draining donor as that does.
-  const bool open = !draining() || std::ranges::all_of(items, &wire::GrantItem::clone_of);
+  const bool open = !draining() || std::ranges::all_of(items, [](const wire::GrantItem& item) {
+    return item.clone_of != 0 || item.sharing == wire::Sharing::part;
+  });
   const uint32_t allowed = open ? capacity_extents() * ceiling / wire::kFullCeiling : 0;
   for (wire::GrantItem& item : items)
     item.status = grant_one(owner, wire::ticket_of(grant.ticket, item.tag), item, allowed);
@@ -150,6 +153,12 @@ void Store::grant(const CallerId& owner, const wire::Grant& grant, std::span<wir
 Status Store::grant_one(const CallerId& owner, uint64_t ticket, const wire::GrantItem& item, uint32_t limit) {
   if (item.copy == 0) return Status::malformed;
   const CopyKey key{owner, item.copy};
+  if (item.sharing == wire::Sharing::part) {
+    const std::lock_guard lock(catalog_mutex_);
+    if (const auto* copy = catalog_.find(key))
+      copy->parted_after = std::max(copy->parted_after, item.clone_of);
+    return part(key, limit);
+  }
   const CopyKey original_key{owner, item.clone_of};
   while (true) {
     const std::shared_ptr<Body> body = item.clone_of == 0 ? nullptr : binding_of(original_key).body;
@@ -161,13 +170,23 @@ Status Store::grant_one(const CallerId& owner, uint64_t ticket, const wire::Gran
       return held->ticket == ticket ? Status::ok : Status::no_such_copy;
     if (item.clone_of != 0) {
       const auto* original = catalog_.find(original_key);
-      if (original == nullptr) return Status::no_such_copy;
+      if (original == nullptr || item.copy <= original->parted_after) return Status::no_such_copy;
       if (original->body != body) continue;
     }
-    if (catalog_.copy_count() >= limit) return Status::no_room;
-    catalog_.add_copy(key, ticket, body);
-    return Status::ok;
+    const bool read_only = body && item.sharing == wire::Sharing::share;
+    if (!read_only && catalog_.room_taken() >= limit) return Status::no_room;
+    if (read_only) catalog_.set_body(original_key, body, read_only);
+    return catalog_.add_copy(key, ticket, body, read_only) ? Status::ok : Status::no_room;
   }
+}
+
+// With the catalog locked.
+Status Store::part(const CopyKey& key, uint32_t limit) {
+  const auto* copy = catalog_.find(key);
+  if (copy == nullptr) return Status::no_such_copy;
+  if (copy->shares_room() && catalog_.room_taken() >= limit) return Status::no_room;
+  if (copy->read_only) catalog_.set_body(key, copy->body);
+  return Status::ok;
 }
 
 void Store::free(const CopyKey& key) {
@@ -274,8 +293,18 @@ std::optional<Store::Clone> Store::first_clone(const CallerId& owner, std::span<
   return std::nullopt;
 }
 
-void Store::separate(const CopyKey& key) {
-  if (const Binding binding = binding_of(key); binding.shared) give_own_body(key, binding.body);
+bool Store::make_writable(const CopyKey& key) {
+  {
+    const std::shared_lock lock(catalog_mutex_);
+    if (const auto* copy = catalog_.find(key); copy == nullptr || !copy->read_only) return true;
+  }
+  const std::lock_guard lock(catalog_mutex_);
+  return part(key, capacity_extents()) != Status::no_room;
+}
+
+bool Store::separate(const CopyKey& key) {
+  const Binding binding = binding_of(key);
+  return !binding.shared || give_own_body(key, binding.body);
 }
 
 Store::Binding Store::binding_of(const CopyKey& key) const {
@@ -294,7 +323,7 @@ Status Store::write_run(const CopyKey& key, std::span<const PageItem> items,
     const Binding binding = binding_of(key);
     if (!binding.exists) return Status::no_such_copy;
     if (!binding.body || binding.shared) {
-      give_own_body(key, binding.body);
+      if (!give_own_body(key, binding.body)) return Status::no_room;
       continue;
     }
     std::shared_lock no_cloning(binding.body->writers);
@@ -312,7 +341,7 @@ Status Store::write_run(const CopyKey& key, std::span<const PageItem> items,
 
 // Does nothing if another thread came first, or still holds the last free body.
 // The old body may gain clones meanwhile: every grant would wait behind one that had to wait for the copying.
-void Store::give_own_body(const CopyKey& key, const std::shared_ptr<Body>& old_body) {
+bool Store::give_own_body(const CopyKey& key, const std::shared_ptr<Body>& old_body) {
   const auto is_bound_to_old = [&] {
     const auto* copy = catalog_.find(key);
     return copy != nullptr && copy->body == old_body;
@@ -321,7 +350,9 @@ void Store::give_own_body(const CopyKey& key, const std::shared_ptr<Body>& old_b
   if (old_body) {
     only_copier = std::unique_lock(old_body->parting);
     const std::lock_guard lock(catalog_mutex_);
-    if (!is_bound_to_old() || old_body->copies == 1) return;
+    if (!is_bound_to_old() || old_body->copies == 1) return true;
+    // A host asks before it writes to a read-only copy, so this is a repair.
+    if (part(key, capacity_extents()) != Status::ok) return false;
     ++old_body->copies;
   }
   const auto body = pool_.allocate(key.owner, binding_of(key).ticket);
@@ -329,7 +360,8 @@ void Store::give_own_body(const CopyKey& key, const std::shared_ptr<Body>& old_b
   if (body && old_body) body->fill_from(*old_body);
   const std::lock_guard lock(catalog_mutex_);
   if (old_body) --old_body->copies;
-  if (body && is_bound_to_old()) catalog_.set_body(key, body);
+  if (body && is_bound_to_old() && part(key, capacity_extents()) == Status::ok) catalog_.set_body(key, body);
+  return true;
 }
 
 // For the last of its clones. Does nothing if another thread came first.

@@ -95,7 +95,9 @@ class Store {
   // Writing to a clone separates it first, which takes a millisecond or two.
   [[nodiscard]] std::optional<Clone> first_clone(const CallerId& owner,
                                                  std::span<const wire::PageItem> items) const;
-  void separate(const CopyKey& key);
+  // These two may take the room that is kept for repair. False if the copy is read-only, and there is none.
+  bool make_writable(const CopyKey& key);
+  bool separate(const CopyKey& key);
   // The offsets without an intact page of the wanted version or later. Nothing if there is no such copy.
   [[nodiscard]] std::optional<PageSet> lacking(const CopyKey& key,
                                                std::span<const wire::Version, kExtentPages> wanted,
@@ -103,8 +105,8 @@ class Store {
   [[nodiscard]] wire::AuditResult audit(const CallerId& owner, const wire::Audit& audit,
                                         const wire::AuditItem& item) const;
 
-  // Forgets the pages that the sync shows to be another copy's.
-  void forget_foreign_pages(const CallerId& owner, const wire::Sync& sync);
+  // Forgets the pages that the sync shows to be another copy's. It fails as `separate` does.
+  bool forget_foreign_pages(const CallerId& owner, const wire::Sync& sync);
 
   // Of the intact pages.
   [[nodiscard]] std::array<wire::Version, kExtentPages> versions(const CopyKey& key) const;
@@ -132,13 +134,14 @@ class Store {
   Store(Medium& medium, const Options& options);
 
   wire::Status grant_one(const CallerId& owner, uint64_t ticket, const wire::GrantItem& item, uint32_t limit);
+  wire::Status part(const CopyKey& key, uint32_t limit);
   [[nodiscard]] Binding binding_of(const CopyKey& key) const;
   [[nodiscard]] std::vector<wire::Holding> with_digests(const CallerId& owner,
                                                         std::vector<wire::Holding> holdings) const;
   wire::Status write_run(const CopyKey& key, std::span<const wire::PageItem> items,
                          std::span<const wire::SealedPage> pages);
   void mend_tables();
-  void give_own_body(const CopyKey& key, const std::shared_ptr<Body>& old_body);
+  bool give_own_body(const CopyKey& key, const std::shared_ptr<Body>& old_body);
   void take_over_body(const CopyKey& key, Body& body);
   void write_in_headers(uint64_t layout::Header::* word, uint64_t value);
   bool grow();

@@ -5,6 +5,7 @@
 #include <xxhash.h>
 
 #include <bit>
+#include <set>
 
 #include "base/directories.h"
 #include "crypto/key_agreement.h"
@@ -63,11 +64,16 @@ size_t length_in_use(const Fd& file) {
   const uint32_t slots = layout::slots_in(stat_of(file).st_size);
   uint32_t end = 0;
   decltype(layout::Group::copies) records;
-  for (uint32_t slot = 0; slot < slots; ++slot) {
-    if (slot % layout::kGroupSlots == 0) read_part(file, layout::offset_of_record(slot), records);
-    const layout::CopyRecord& record = records[slot % layout::kGroupSlots];
+  uint32_t with_room = 0;
+  std::set<uint32_t> shared_bodies;
+  const uint32_t count =
+      layout::records_in_use(layout::intact_header(*read_front(file)).value_or(layout::Header()), slots);
+  for (uint32_t index = 0; index < count; ++index) {
+    if (index % layout::kGroupRecords == 0) read_part(file, layout::offset_of_record(index), records);
+    const layout::CopyRecord& record = records[index % layout::kGroupRecords];
     if (!layout::is_intact(record)) continue;
-    end = std::max(end, slot + 1);
+    if (record.tenancy().read_only == 0 || shared_bodies.insert(record.tenancy().body).second) ++with_room;
+    end = std::max({end, std::min(with_room, slots), index / layout::kSlotRecords + 1});
     if (record.tenancy().body < slots) end = std::max(end, record.tenancy().body + 1);
   }
   return layout::bytes_for(end);

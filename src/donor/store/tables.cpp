@@ -10,14 +10,17 @@ constexpr size_t kFrontPages = sizeof(layout::Front) / kPageBytes;
 constexpr size_t kPagesOfGroup = sizeof(layout::Group::copies) / kPageBytes;
 constexpr size_t kPagesAtOnce = 64;  // At four steps a second, a round of 2 TiB takes about a minute.
 
-size_t pages_for(uint32_t slots) { return kFrontPages + layout::groups_for(slots) * kPagesOfGroup; }
+size_t pages_for(size_t records) {
+  return kFrontPages + (records * sizeof(layout::CopyRecord) + kPageBytes - 1) / kPageBytes;
+}
 
 }  // namespace
 
 Tables::Tables(const Medium& medium)
     : start_(medium.bytes().data()),
-      twins_(Mapping::zeroed(pages_for(layout::View(medium).most_slots()) * kPageBytes)),
-      pages_(pages_for(layout::View(medium).slots())) {
+      twins_(Mapping::zeroed(pages_for(size_t{layout::View(medium).most_slots()} * layout::kSlotRecords) *
+                             kPageBytes)),
+      pages_(pages_for(layout::View(medium).records())) {
   for (size_t page = 0; page < pages_; ++page) {
     const std::byte* const place = page_in_medium(page);
     // Empty pages then take no memory.
@@ -26,8 +29,8 @@ Tables::Tables(const Medium& medium)
   }
 }
 
-void Tables::set_slots(uint32_t slots) {
-  const size_t before = std::exchange(pages_, pages_for(slots));
+void Tables::set_records(uint32_t records) {
+  const size_t before = std::exchange(pages_, pages_for(records));
   if (pages_ < before) std::memset(&twins_.bytes()[pages_ * kPageBytes], 0, (before - pages_) * kPageBytes);
 }
 

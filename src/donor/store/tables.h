@@ -13,8 +13,8 @@ class Tables {
   // Takes what is in the medium for right.
   explicit Tables(const Medium& medium);
 
-  // After the medium has grown, or before it shrinks.
-  void set_slots(uint32_t slots);
+  // After the medium has grown, or before it shrinks. Further records must be empty.
+  void set_records(uint32_t records);
 
   // Each takes a place in the medium.
   template <typename Record>

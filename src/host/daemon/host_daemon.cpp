@@ -118,7 +118,8 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   LinkScheduler link(0);
   if (options.cache.fence) caller.gauge().report_to([&](double rate) { link.set_rate(rate); });
   caller.gauge().marks().report_to([&](bool work) { link.set_marks_work(work); });
-  Runs runs(cache, options.state_dir, {options.process_commit_limit_bytes, options.user_commit_limit_bytes},
+  Runs runs(cache, options.state_dir,
+            {options.process_commit_limit_bytes, options.user_commit_limit_bytes, options.commit},
             options.cache.standing, state.host().losses);
   const auto threads = PoolThreads::start(caller, state.incarnation(),
                                           {.all = usable_cores(), .polling = options.polling_cores});

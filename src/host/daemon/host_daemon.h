@@ -26,6 +26,7 @@ struct HostOptions {
   Reviser revise;
   uint64_t link_bits_per_second = 0;  // A ceiling on the rate that is found, or none.
   net::LinkInjection injection;
+  channel::Commit commit = channel::Commit::map;
   uint64_t process_commit_limit_bytes = uint64_t{128} << 30;
   uint64_t user_reserve_limit_bytes = UINT64_MAX;  // For each user but root, over all their runs.
   uint64_t user_commit_limit_bytes = UINT64_MAX;   // Likewise.

@@ -122,12 +122,11 @@ TEST_F(Groups, OneProcessCanFillAllTheRoomThatHasAPartner) {
     const auto add_copy = [&](std::optional<uint32_t> other_domain) {
       PlacementRequest request{.ceiling = 900'000, .preferred = group.preferred()};
       if (other_domain) request.other_domains = {*other_domain};
-      return place(fleet, request, random)
-          .map([&](DonorIndex donor) {
-            group.count(donor, +1);
-            ++fleet[donor].committed_extents;
-            return fleet[donor].domain;
-          });
+      return place(fleet, request, random).map([&](DonorIndex donor) {
+        group.count(donor, +1);
+        ++fleet[donor].committed_extents;
+        return fleet[donor].domain;
+      });
     };
     while (add_copy(std::nullopt).and_then(add_copy)) ++group.extents;
     ASSERT_EQ(group.extents, std::min(total / 2, total - most)) << trial;

@@ -4,9 +4,11 @@
 
 namespace farfence::host {
 
-CopyRef HostCopies::add_on(DonorIndex donor) {
+CopyRef HostCopies::add_on(DonorIndex donor, bool takes_room) {
   const std::lock_guard lock(state_.mutex);
-  return register_copy(donor);
+  const CopyRef copy = register_copy(donor);
+  if (!takes_room) --state_.view[donor].committed_extents;
+  return copy;
 }
 
 void HostCopies::restore(CopyRef copy) {

@@ -79,6 +79,22 @@ struct Context : PartitionParts {
   [[nodiscard]] bool committed(Page page) const {
     return page < kArenaPages && map.committed(extent_of(page));
   }
+  // Whether it may be read, and so have a frame.
+  [[nodiscard]] bool in_use(Page page) const {
+    return committed(page) || (page < kArenaPages && channel.on_touch.test(extent_of(page)));
+  }
+  // Changes between two uses of an extent.
+  [[nodiscard]] uint64_t revision_of_use() const {
+    return map.revision() + (channel.commits_on_touch ? channel.mailbox.asked.load() : 0);
+  }
+  [[nodiscard]] bool has_room(Page page) const { return page < kArenaPages && map.has_room(extent_of(page)); }
+  // The first from `extent` on that is open or has frames, or `end` if none comes before it.
+  [[nodiscard]] Extent next_occupied(Extent extent, Extent end) const {
+    const auto open = map.open_extents().lower_bound(extent);
+    if (open != map.open_extents().end()) end = std::min(end, *open);
+    while (extent < end && !table.holds_any(extent)) ++extent;
+    return extent;
+  }
 
   // Starts to bring what a miss needs into the CPU's cache, so that the waits overlap. For any thread.
   void anticipate(Page page) const {
@@ -95,7 +111,8 @@ struct Context : PartitionParts {
   }
 
   // Whether the page may be mapped writable, or lose its protection, before a thread is seen to write it.
-  [[nodiscard]] bool may_dirty(Page page) const {
+  [[nodiscard]] bool may_dirty(Page page) const { return is_writable(page) && has_room(page); }
+  [[nodiscard]] bool is_writable(Page page) const {
     return channel.writable.test(page) && !channel.holds.stop(page, /*write=*/true);
   }
 

@@ -175,6 +175,14 @@ void PageTable::relied_on(Extent extent, ExtentVersions& versions) const {
   }
 }
 
+bool PageTable::may_have_changed(Extent extent) const {
+  if (!holds_any(extent)) return false;
+  for (Page page = first_page_of(extent); page < first_page_of(extent + 1); ++page) {
+    if (const PageState now = state(page); is_newer_here(now) || is_in_call(now)) return true;
+  }
+  return false;
+}
+
 void PageTable::list_resident(Extent extent, std::vector<ResidentRun>& runs) const {
   if (!holds_any(extent)) return;
   for (Page page = first_page_of(extent); page < first_page_of(extent + 1); ++page) {

@@ -87,6 +87,8 @@ class PageTable {
   }
   // False if every page of the extent is absent.
   [[nodiscard]] bool holds_any(Extent extent) const { return held_in(extent) != 0; }
+  // Whether any page is newer here than on the donors, or may be about to become so.
+  [[nodiscard]] bool may_have_changed(Extent extent) const;
   [[nodiscard]] int frames_in(Extent extent) const { return held_in(extent); }
 
   // While the gate is open, these may leave out pages that are just changing their state. `held` never does.

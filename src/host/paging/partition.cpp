@@ -23,6 +23,7 @@ void bring_forward(std::atomic<Instant>& time, Instant to) {
 Partition::Partition(const PartitionParts& parts)
     : context_(parts), repair_(context_.map, parts.replicas.grants, parts.fleet, *this) {
   context_.channel.daemon_incarnation = parts.fleet.incarnation();
+  context_.channel.commits_on_touch = parts.run.commit == channel::Commit::touch;
 }
 
 void Partition::start(std::span<const ResidentRun> resident, bool taking_over, Instant now) {
@@ -61,7 +62,7 @@ void Partition::restore_outbox(Instant now) {
 
 // Enters a page that is mapped already.
 void Partition::adopt(Page page, bool dirty) {
-  if (!context_.committed(page)) return;
+  if (!context_.in_use(page)) return;
   if (context_.table.state(page) == PageState::outbox) {
     if (!dirty) return outbox_.show(page);
     outbox_.withdraw(page);
@@ -70,7 +71,8 @@ void Partition::adopt(Page page, bool dirty) {
   }
   // A page that the process has moved here may have brought its protection along.
   const bool arriving = context_.channel.holds.stop(page, /*write=*/false);
-  context_.admit(page, dirty || arriving || context_.table.version(page) == kLostVersion, Arrival::fresh);
+  dirty |= (arriving && context_.has_room(page)) || context_.table.version(page) == kLostVersion;
+  context_.admit(page, dirty && context_.committed(page), Arrival::fresh);
 }
 
 // docs/architecture.md, "Restart".
@@ -154,8 +156,8 @@ void Partition::serve_rest(FaultList& faults, Lane& lane, Lock& lock, Instant no
   if (!read_log()) due = now;
   bring_forward(hedge_due_, loader_.send_demands(lane, now));
   bring_forward(demand_due_, due);
-  const bool upkeep =
-      needs_waking(prefetch_.take_queued() || eviction_.is_due(now) || faults_.starved_since() != kNever);
+  const bool upkeep = needs_waking(room_.take_news() || prefetch_.take_queued() || eviction_.is_due(now) ||
+                                   faults_.starved_since() != kNever);
   publish(now);
   lock.unlock();
   lane.outgoing.flush(lane.sender);
@@ -200,7 +202,7 @@ std::optional<Inheritance> Partition::on_fork() {
 
 void Partition::trim_record() {
   const Lock lock(mutex_);
-  if (!calls_.in_progress()) context_.replicas.unback_unused();
+  if (!calls_.in_progress() && !room_.busy()) context_.replicas.unback_unused();
 }
 
 void Partition::kill(std::string_view reason, Instant now) {
@@ -212,7 +214,7 @@ void Partition::maintain(Lane& lane, Instant now) {
   Lock lock(mutex_);
   upkeep_asked_ = false;
   const auto progress = [&] {
-    return std::tuple(context_.free_frames(), eviction_.busy(), calls_.in_progress());
+    return std::tuple(context_.free_frames(), eviction_.busy(), calls_.in_progress(), room_.verdicts());
   };
   const auto before = progress();
 
@@ -238,6 +240,7 @@ void Partition::maintain(Lane& lane, Instant now) {
   due = std::min(due, use_link(lane, shipment, now));
   due = std::min({due, outbox_.review(now), repair_.run(lane.outgoing, now)});
   due = std::min({due, read_back_.step(lane, now), context_.replicas.grants.send(lane.outgoing, now)});
+  relatives_.step(now);
   // If eviction is due already, it waits for something that wakes upkeep by itself.
   constexpr int64_t kMostUnread = 128;
   const int64_t until_eviction = eviction_.frames_until_due(now);
@@ -287,7 +290,13 @@ Instant Partition::step_calls(Lane& lane, Instant now) {
     context_.gate.close();
     calls_.accept();
   }
-  const Instant due = calls_.step(lane.outgoing, now);
+  Instant due = kNever;
+  if (room_.has_work()) {
+    context_.gate.close();
+    due = room_.step(now);
+  }
+  due = std::min(due, calls_.step(lane.outgoing, now));
+  if (room_.has_work() && !calls_.is_taking_room()) room_.begin(now);
   review_gate();
   return due;
 }
@@ -301,7 +310,8 @@ Instant Partition::review_fork(Instant now) {
   Snapshot& snapshot = *calls_.snapshot();
   if (now < snapshot.frozen_at() + kLongestFreeze) return snapshot.frozen_at() + kLongestFreeze;
   const Instant drain_due = snapshot.frozen_at() + kLongestHoldOnDrain;
-  const bool starves = faults_.starved_since() < now - kLongestFreeze && !context_.channel.holds.forking;
+  const bool starves = std::min(faults_.starved_since(), room_.waiting_since()) < now - kLongestFreeze &&
+                       !context_.channel.holds.forking;
   if (starves || !snapshot.clones_are_safe() || (now >= drain_due && snapshot.clones_hold_up_a_drain())) {
     calls_.abandon_fork();
   }
@@ -437,14 +447,15 @@ PartitionReport Partition::report() {
                          .stall = context_.usage.total_stall,
                          .miss_times = context_.miss_times,
                          .write_protect_faults = context_.write_protect_faults,
-                         .longest_wait = std::min({Wait{faults_.waiting_since(), "a frame of the cache"},
+                         .longest_wait = std::min({Wait{room_.waiting_since(), "room on the donors"},
+                                                   Wait{faults_.waiting_since(), "a frame of the cache"},
                                                    Wait{loader_.waiting_since(), "a page from a donor"},
                                                    Wait{calls_.fork_waits_since(), "a fork"}}),
                          .shortage = repair_.shortage(),
                          .reads_blocked = loader_.blocked(),
                          .pages_in_doubt = repair_.in_doubt()};
-  report.committed_extents = map.totals().committed;
-  report.three_copy_extents = map.wanted() > kLeastCopies ? map.totals().committed : 0;
+  report.committed_extents = map.count_with_room() + relatives_.counted();
+  report.three_copy_extents = map.wanted() > kLeastCopies ? report.committed_extents : 0;
   report.extents_by_donors = map.totals().by_donors;
   report.written_pages = context_.table.written_pages();
   const auto add_risks = [&](const ExtentTotals& totals) {

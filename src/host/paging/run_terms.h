@@ -4,8 +4,9 @@
 #include <functional>
 #include <memory>
 
-#include "channel/channel.h"
+#include "channel/attach.h"
 #include "host/paging/paging_cap.h"
+#include "host/paging/room/shares.h"
 #include "host/pools/appetite.h"
 
 namespace farfence::host {
@@ -22,12 +23,14 @@ struct RunTerms {
   // Speeds up scans that a link holds back. It is off because it costs the host's cores, and lengths tell
   // something of the contents. Turn it on for batch runs where that does no harm: journal/compression.md.
   std::atomic<bool> compress = false;
+  std::atomic<channel::Commit> commit{};  // Unstated if only the library allocates.
   std::atomic<uint64_t> process_limit_extents = kArenaExtents;
   std::atomic<uint64_t> run_limit_extents = UINT64_MAX;
   std::atomic<uint64_t> committed_extents = 0;
   std::shared_ptr<UserTerms> user = std::make_shared<UserTerms>();
   std::function<void(channel::Refusal, std::string_view reason)> on_refusal;  // May be empty.
   std::function<void()> on_lost_page = [] {};
+  Shares shares;
   PagingCap fetch_cap;
   PagingCap write_cap;
   alignas(64) Appetite appetite;

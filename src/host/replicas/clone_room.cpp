@@ -69,7 +69,7 @@ std::optional<Refusal> CloneRoom::step(Instant now) {
     enter(Stage::moving, now);
     return std::nullopt;
   }
-  if (fleet_.room.may_fit_later(map_.open_extents().size(), map_.wanted())) {
+  if (fleet_.room.may_fit_later(map_.count_with_room(), map_.wanted())) {
     enter(Stage::asking, now + Commitment::kRestWhileDonorsGrow);
     standstill_.end();
     return std::nullopt;
@@ -91,7 +91,7 @@ bool CloneRoom::plan() {
   std::map<Extent, std::vector<DonorIndex>> holders;
   for (const Extent extent : map_.open_extents()) {
     const Copies copies = map_.read_order(extent);
-    if (copies.size() < map_.wanted()) continue;
+    if (copies.size() < map_.wanted() || map_.shared(extent)) continue;
     std::vector<DonorIndex>& donors = holders[extent];
     for (const Copy& copy : std::span(copies).first(map_.wanted())) {
       donors.push_back(copy.donor());

@@ -43,10 +43,12 @@ ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), f
     ExtentRecord& stored = record.extents[extent];
     if (!stored.committed) {
       for (auto& copy : stored.copies) copy = CopyRef{};  // The fleet will find and free them.
+      stored.shared_since = 0;
       continue;
     }
     open_.insert(open_.end(), extent);
     states()[extent].committed = true;
+    states()[extent].shared = stored.shared_since != 0;
     for (size_t slot = 0; slot < kMaxCopies; ++slot) {
       const CopyRef copy = stored.copies[slot];
       if (copy.id == 0) continue;
@@ -65,11 +67,10 @@ ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), f
 }
 
 ExtentMap::~ExtentMap() {
-  fleet_.count_committed(-static_cast<int64_t>(totals_.committed));
+  count_room(-static_cast<int64_t>(count_with_room()));
   fleet_.count_single(-static_cast<int64_t>(totals_.single_copy));
   fleet_.count_unchecked(-static_cast<int64_t>(totals_.unchecked));
   if (wanted() == kLeastCopies) return;
-  fleet_.thirds().wanted -= static_cast<int64_t>(totals_.committed);
   fleet_.thirds().missing -= static_cast<int64_t>(totals_.missing_third);
   fleet_.thirds().out_of_reach -= out_of_reach_;
 }
@@ -293,9 +294,16 @@ void ExtentMap::commit(Extent extent) {
   note_change(extent);
 }
 
+void ExtentMap::set_shared_since(Extent extent, uint64_t fork) {
+  record_.extents[extent].shared_since = fork;
+  states()[extent].shared = fork != 0;
+  note_change(extent);
+}
+
 void ExtentMap::close(Extent extent) {
   record_.extents[extent].committed = false;
   record_.extents[extent].written = false;
+  record_.extents[extent].shared_since = 0;
   states()[extent].committed = false;
   note_change(extent);
   for (const Copy& copy : copies(extent)) remove(extent, copy.id());
@@ -584,6 +592,7 @@ ExtentTotals ExtentMap::totals() const {
 
 ExtentMap::Exposure ExtentMap::exposure_of(Extent extent) const {
   Exposure exposure{.committed = committed(extent), .single = committed(extent) && !safe(extent)};
+  exposure.shared = exposure.committed && shared(extent);
   exposure.unchecked = exposure.committed && std::ranges::any_of(copies_up(extent), &Copy::unchecked);
   if (exposure.committed) exposure.donors = donors_of(extent);
   exposure.missing_third = exposure.committed && wanted() > kLeastCopies && !whole(extent);
@@ -624,19 +633,24 @@ void ExtentMap::count(const Exposure& exposure, int sign) {
   totals_.single_copy += exposure.single ? sign : 0;
   totals_.sourceless += exposure.sourceless ? sign : 0;
   totals_.unchecked += exposure.unchecked ? sign : 0;
-  if (exposure.committed && wanted() > kLeastCopies) fleet_.thirds().wanted += sign;
+  totals_.shared += exposure.shared ? sign : 0;
   if (exposure.missing_third) {
     totals_.missing_third += sign;
     out_of_reach_ += int64_t{sign} * exposure.out_of_reach;
     fleet_.thirds().missing += sign;
     fleet_.thirds().out_of_reach += int64_t{sign} * exposure.out_of_reach;
   }
-  if (exposure.committed) fleet_.count_committed(sign);
+  if (exposure.committed && !exposure.shared) count_room(sign);
   if (exposure.single) fleet_.count_single(sign);
   if (exposure.unchecked) fleet_.count_unchecked(sign);
   for (const DonorIndex donor : std::span(exposure.sole).first(exposure.sole_count)) {
     if ((totals_.sole_copies[donor] += sign) == 0) totals_.sole_copies.erase(donor);
   }
+}
+
+void ExtentMap::count_room(int64_t extents) {
+  fleet_.count_committed(extents);
+  if (wanted() > kLeastCopies) fleet_.thirds().wanted += extents;
 }
 
 bool ExtentMap::waited_for(Extent extent, Waiter waiter) const {

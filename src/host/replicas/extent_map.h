@@ -46,6 +46,7 @@ using DonorSet = std::array<DonorIndex, kMaxCopies>;
 
 struct ExtentTotals {
   uint64_t committed = 0;
+  uint64_t shared = 0;
   uint64_t single_copy = 0;    // Committed, and not safe.
   uint64_t sourceless = 0;     // Those of them with no complete copy up. Any absent donor may have a stray.
   uint64_t unchecked = 0;      // With such a copy on a donor that is up.
@@ -89,6 +90,14 @@ class ExtentMap {
   // An extent is open from its first grant, and committed once a whole call has succeeded.
   [[nodiscard]] const absl::btree_set<Extent>& open_extents() const { return open_; }
   [[nodiscard]] bool committed(Extent extent) const { return states()[extent].committed; }
+  // A committed extent either has room for writes, or is shared: see Relatives.
+  [[nodiscard]] bool has_room(Extent extent) const { return committed(extent) && !states()[extent].shared; }
+  [[nodiscard]] bool shared(Extent extent) const { return states()[extent].shared; }
+  void set_shared_since(Extent extent, uint64_t fork);
+  [[nodiscard]] uint64_t count_committed() const { return totals_.committed; }
+  [[nodiscard]] uint64_t count_with_room() const { return totals_.committed - totals_.shared; }
+  // Tells the fleet of extents that take room. The map does so itself for those that are not shared.
+  void count_room(int64_t extents);
   [[nodiscard]] bool written(Extent extent) const { return record_.extents[extent].written; }
   [[nodiscard]] ExtentTotals totals() const;
   void open(Extent extent);
@@ -177,6 +186,7 @@ class ExtentMap {
   // An extent's part in the totals.
   struct Exposure {
     bool committed;
+    bool shared;
     bool single;
     bool sourceless;
     bool unchecked;
@@ -193,6 +203,7 @@ class ExtentMap {
     Exposure exposure;
     std::array<CopyRef, 2> best;  // To read, and any that is as good. Accessed atomically.
     bool committed;
+    bool shared;
     bool changed;
     bool has_new_stray;
     bool makes_do;

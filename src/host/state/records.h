@@ -80,6 +80,7 @@ struct alignas(64) ExtentRecord {
   std::atomic<bool> written;  // Until then its versions are all zero.
   channel::Spare<6> spare;
   std::array<std::atomic<CopyRef>, kMaxCopies> copies;  // Each is recorded before its grant is asked for.
+  std::atomic<uint64_t> shared_since;  // The fork that made its copies read-only. Zero while it has room.
 };
 
 // The version of a page that no donor has any more.

@@ -38,6 +38,7 @@ struct Stage {
   const size_t
       group_extents;  // In half the runs it is zero, and hosts scatter, as real ones do over so few donors.
   bool has_third_copies = false;
+  bool commits_on_touch = false;  // Most runs do.
   Dice dice;
   Tally& tally;
   Schedule schedule;

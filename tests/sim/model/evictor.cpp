@@ -1,5 +1,6 @@
 #include "sim/model/evictor.h"
 
+#include "sim/model/program.h"
 #include "sim/promises.h"
 
 namespace farfence::sim {
@@ -8,6 +9,8 @@ using channel::Action;
 using channel::Outcome;
 
 Instant Evictor::step() {
+  if (channel::RefusedWrite& write = process_.channel().refused_write; write.untold.exchange(false))
+    process_.program->fail_writes(write.page);
   auto& orders = process_.channel().orders;
   std::vector<uint32_t> waiting;
   for (uint32_t index = 0; index < orders.size(); ++index) {

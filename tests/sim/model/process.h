@@ -54,6 +54,7 @@ struct Process {
 
   // What the program has been promised. The host's own books are never consulted for these.
   std::bitset<kExtents> committed;
+  std::bitset<kExtents> on_touch;  // Those of them that need no room until they are written.
   std::vector<Word> latest = std::vector<Word>(kPages);
   std::map<Page, Move> in_outbox;     // Moved out by the evictor, and not yet let go of.
   std::bitset<kPages> beyond_saving;  // At some moment, more donors had failed than the promises cover.

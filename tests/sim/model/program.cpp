@@ -51,12 +51,26 @@ std::string Program::what_it_waits_for() const {
   return text;
 }
 
+void Program::fail_writes(Page page) {
+  stage_.note(process_.name, "gets SIGBUS for lack of room");
+  require(process_.promises.may_lack_room(process_), "progress: a write of {} fails though there is room",
+          process_.name);
+  for (Thread& thread : threads_) {
+    thread.operations = 0;
+    const bool waits = thread.asleep && !(thread.plan.back().write && thread.plan.back().page == page);
+    thread.plan.erase(thread.plan.begin(), thread.plan.end() - (waits ? 1 : 0));
+    if (!waits) thread.waiting_since = kNever;
+  }
+  process_.memory.wake({page, 1});
+}
+
 Instant Program::step(Thread& thread) {
   thread.asleep = false;
   if (stage_.now() < process_.stopped_until) return process_.stopped_until;
   for (uint32_t left = stage_.between(1, 12); left > 0 && !process_.has_exited; --left) {
     if (!thread.plan.empty()) {
       if (allowed(thread.plan.back()) && !perform(thread.plan.back(), thread)) return kNever;
+      if (std::exchange(thread.may_await_room, false)) thread.waiting_since = kNever;
       Duration& longest = thread.plan.back().write ? longest_write : longest_read;
       longest = std::max(longest, stage_.now() - std::exchange(thread.waiting_since, kNever));
       thread.plan.pop_back();
@@ -74,7 +88,7 @@ Instant Program::step(Thread& thread) {
 
 void Program::choose(Thread& thread) {
   const Page page = random_page();
-  const bool write = stage_.dice.chance(write_share_);
+  const bool write = stage_.dice.chance(write_share_) && !only_read_[extent_of(page)];
   const uint64_t choice = stage_.dice.below(100);
   if (choice < 4 || process_.committed.none()) {
     if (!call_ && !drop_ && !forking_) choose_call();
@@ -110,6 +124,7 @@ bool Program::perform(Access access, Thread& thread) {
   const Memory::Touch touch = process_.memory.touch(page, access.write, thread.actor);
   if (touch == Memory::Touch::blocked) {
     thread.asleep = true;
+    thread.may_await_room |= access.write && process_.promises.may_lack_room(process_);
     thread.waiting_since = std::min(thread.waiting_since, stage_.now());
     process_.bells.on_fault();
     return false;
@@ -120,6 +135,7 @@ bool Program::perform(Access access, Thread& thread) {
   }
   process_.promises.on_read(process_, page);
   if (access.write) {
+    if (thread.waiting_since != kNever) process_.promises.check_room(process_, extent_of(page));
     process_.latest[page] = process_.memory[page].word = stage_.dice.chance(0.03) ? 0 : stage_.dice.next();
     process_.beyond_saving[page] = false;
   }

@@ -34,6 +34,9 @@ class Program {
   // The mailbox has an answer, or the daemon has read the report of a fork.
   void wake_caller() { caller_.wake(); }
 
+  // Its threads catch the signal, and give up their work.
+  void fail_writes(Page page);
+
   bool may_fork = false;
   Duration longest_read{};
   Duration longest_write{};
@@ -50,6 +53,7 @@ class Program {
     uint32_t operations = 0;
     std::vector<Access> plan;  // Last first.
     bool asleep = false;
+    bool may_await_room = false;  // Such a wait has a bound of its own.
     Instant waiting_since = kNever;
   };
   struct Call {
@@ -86,6 +90,7 @@ class Program {
   void renew_snapshot();
   void end_fork(std::function<void(channel::Refusal)> done = {});
   void wake_held_threads();
+  void set_on_touch(Extent extent, bool on_touch);
   void set_writable(PageRange pages, bool writable);
 
   Process& process_;
@@ -100,6 +105,7 @@ class Program {
   Instant fork_at_ = kNever;
   uint32_t forks_ = 0;
   double write_share_;
+  std::bitset<kExtents> only_read_;  // For now, so that forks find some extents clean.
   std::vector<Page> pinned_;
 };
 

@@ -13,6 +13,15 @@ void Program::choose_call() {
   const Extent extent = stage_.dice.below(kExtents);
   if (!process_.committed[extent]) return commit(extent, stage_.between(extent + 1, kExtents));
   const PageRange used = used_pages(extent);
+  if (stage_.commits_on_touch && stage_.dice.chance(0.4)) {
+    only_read_[extent] = stage_.dice.chance(0.6);
+    if (stage_.dice.chance(0.3)) only_read_.set().reset(stage_.dice.below(kExtents));
+    if (only_read_[extent])
+      ask(Kind::flush, {0, kPages}, [this](Refusal) {
+        if (may_fork) begin_fork();
+      });
+    return;
+  }
   const uint32_t skipped = stage_.dice.below(used.count);
   const PageRange some{used.first + skipped, stage_.between(1, std::min(used.count - skipped, 24U))};
   if (stage_.dice.chance(0.07)) return freeze(some);
@@ -63,18 +72,26 @@ Instant Program::take_answer() {
 
 void Program::commit(Extent first, Extent end, std::function<void(Refusal)> done) {
   const PageRange pages{first_page_of(first), (end - first) * kExtentPages};
-  ask(Kind::commit, pages, [this, first, end, done = std::move(done)](Refusal refusal) {
+  const bool on_touch = process_.channel().commits_on_touch && stage_.dice.chance(0.8);
+  const auto answer = [this, first, end, on_touch, done = std::move(done)](Refusal refusal) {
     stage_.note(process_.name, refusal == Refusal::none ? "commits" : "is refused a commitment");
     if (done) done(refusal);
     for (Extent extent = first; extent < end && refusal == Refusal::none; ++extent) {
       if (!process_.committed[extent]) set_writable(used_pages(extent), true);
+      if (!process_.committed[extent] || !on_touch) set_on_touch(extent, on_touch);
       process_.committed[extent] = true;
       process_.promises.check_extent(process_, extent);
     }
     for (Thread& thread : threads_) {
       if (process_.committed.none()) thread.operations = 0;
     }
-  });
+  };
+  on_touch ? answer(Refusal::none) : ask(Kind::commit, pages, answer);
+}
+
+void Program::set_on_touch(Extent extent, bool on_touch) {
+  process_.on_touch[extent] = on_touch;
+  process_.channel().on_touch.set(extent, on_touch);
 }
 
 void Program::discard(PageRange pages, Kind kind) {
@@ -82,7 +99,8 @@ void Program::discard(PageRange pages, Kind kind) {
     process_.latest[page] = 0;
     process_.beyond_saving[page] = false;
   }
-  if (kind == Kind::release) {
+  if (kind == Kind::release && !(process_.on_touch[extent_of(pages.first)] && stage_.dice.chance(0.5))) {
+    set_on_touch(extent_of(pages.first), false);
     process_.committed[extent_of(pages.first)] = false;
     set_writable(pages, false);
   }
@@ -225,6 +243,8 @@ void Program::fork() {
                                          fmt::format("{}.{}", process_.name, ++forks_), process_.run);
   child->memory.inherit(process_.memory);
   child->committed = process_.committed;
+  child->on_touch = process_.on_touch;
+  if (only_read_.any() && stage_.dice.chance(0.7)) child->program->only_read_ = only_read_;
   child->latest = process_.latest;
   child->beyond_saving = process_.beyond_saving;
   for (Page word = 0; word < kPages / 64; ++word) {

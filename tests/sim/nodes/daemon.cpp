@@ -53,6 +53,7 @@ Daemon::Run* Daemon::open_run(const std::shared_ptr<channel::RunSpec>& spec) {
   Run& run = runs_.emplace_back();
   run.spec = spec;
   run.cache = std::move(*opened);
+  run.terms.commit = spec->commit;
   run.terms.latency_class = spec->reserve_bytes != 0;
   run.terms.compress = spec->compress != 0;
   cache_thread_.wake();
@@ -92,7 +93,10 @@ void Daemon::on_exit(Process& process) {
   service->release_copies();
   services_.erase(service);
   runs_.remove_if([&](const Run& run) {
-    return std::ranges::none_of(services_, [&](const Service& other) { return &other.run() == &run; });
+    if (std::ranges::any_of(services_, [&](const Service& other) { return &other.run() == &run; }))
+      return false;
+    require(run.terms.committed_extents == 0, "leak: the run of {} is charged after its end", process.name);
+    return true;
   });
 }
 

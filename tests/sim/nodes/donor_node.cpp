@@ -199,7 +199,8 @@ void DonorNode::roll_back_some_bodies() {
 template <typename Test>
 DonorNode::Records DonorNode::find_records(NodeId host, Test test) const {
   Records found;
-  for (const layout::CopyRecord& record : std::span(&view_.copy(0), kLargestCapacity)) {
+  for (const layout::CopyRecord& record :
+       std::span(&view_.copy(0), std::max(kLargestCapacity, view_.records()))) {
     if (test(record) && record.owner == stage_.network.caller_of(host) && layout::is_intact(record)) {
       found.push_back(&record);
     }

@@ -37,6 +37,7 @@ void HostNode::launch() {
   if (stage_.dice.chance(0.8)) spec->limit_bytes = spec->reserve_bytes + stage_.between(64, 120) * kPageBytes;
   spec->compress = launches_ % 3 == 0 ? 1 : 0;
   if (stage_.has_third_copies && stage_.dice.chance(0.7)) spec->copies = 3;
+  if (stage_.commits_on_touch && stage_.dice.chance(0.8)) spec->commit = channel::Commit::touch;
   auto process = std::make_unique<Process>(stage_, promises_, state_.id, name, spec);
   if (!daemon_->attach(*process)) return stage_.note(name, "is refused a reservation");
   stage_.trace("{} reserves {} frames, limit {}", name, spec->reserve_bytes / kPageBytes,

@@ -77,6 +77,11 @@ void Runs::apply(Run& run, const channel::RunSpec& spec) const {
   run.terms.latency_class =
       spec.run_class == channel::Class::unstated ? reserved : spec.run_class == channel::Class::latency;
   run.terms.compress = spec.compress != 0;
+  if (spec.commit != channel::Commit::unstated) {
+    run.terms.commit = spec.commit;
+  } else if (spec.outlasts_exec != 0 && spec.heap == channel::Heap::far) {
+    run.terms.commit = limits_.usual_commit;
+  }
   run.terms.fetch_cap.set_rate(spec.paging_bits_per_second);
   run.terms.write_cap.set_rate(spec.paging_bits_per_second);
   run.terms.process_limit_extents = limits_.process_commit_bytes / kExtentBytes;

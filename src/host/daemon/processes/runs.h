@@ -31,6 +31,7 @@ inline std::shared_ptr<CacheRun> cache_of(const std::shared_ptr<Run>& run) { ret
 struct RunLimits {
   uint64_t process_commit_bytes = 0;
   uint64_t user_commit_bytes = 0;
+  channel::Commit usual_commit = channel::Commit::map;
 };
 
 // The runs on this host, and their records. It judges nobody: Admission does. Safe for any thread.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/units.h"
 #include "host/paging/parents_copies.h"
 
 namespace farfence::host {
@@ -16,24 +17,25 @@ constexpr Duration kRest = 50us;
 // A new daemon's audits of a small process take less.
 constexpr Duration kPatienceOfTry = 50ms;
 
-constexpr const char* kNoRoomForState =
-    "the file system of the host's state-dir has no room for its page table";
+bool takes_room(Kind kind) {
+  return kind == Kind::commit || kind == Kind::fork_look || kind == Kind::fork_look_again ||
+         kind == Kind::fork_begin || kind == Kind::fork_try;
+}
+
+Extent extent_after(PageRange pages) { return extent_of(pages.end() + kExtentPages - 1); }
 
 }  // namespace
 
-Calls::Calls(Context& context, Loader& loader, Outbox& outbox, Eviction& eviction, const Repair& repair)
-    : context_(context), loader_(loader), outbox_(outbox), eviction_(eviction), repair_(repair) {
-  charge_run(context.map.open_extents().size());
-}
-
-Calls::~Calls() { charge_run(0); }
-
-void Calls::charge_run(uint64_t extents) {
-  const uint64_t change = extents - std::exchange(charged_, extents);
-  context_.run.committed_extents += change;
-  context_.run.user->committed_extents += change;
-  context_.channel.statistics.committed_pages = extents * kExtentPages;
-}
+Calls::Calls(Context& context, Loader& loader, Outbox& outbox, Eviction& eviction, const Repair& repair,
+             Charge& charge, Relatives& relatives, WriteRoom& room)
+    : context_(context),
+      loader_(loader),
+      outbox_(outbox),
+      eviction_(eviction),
+      repair_(repair),
+      charge_(charge),
+      relatives_(relatives),
+      room_(room) {}
 
 void Calls::accept() {
   const channel::Mailbox& mailbox = context_.channel.mailbox;
@@ -63,10 +65,10 @@ Instant Calls::step(Outgoing& outgoing, Instant now) {
   if (!verdict) return backoff_.next_look(now);
   backoff_.reset();
 
+  room_.busy() ? charge_.review() : charge_.expect(0);
   const std::string reason = reason_for(*call_, *verdict);
   if (!reason.empty() && context_.run.on_refusal) context_.run.on_refusal(*verdict, reason);
   context_.discarding = {};
-  charge_run(context_.map.open_extents().size());
   channel::Mailbox& mailbox = context_.channel.mailbox;
   mailbox.refusal = *verdict;
   if (*verdict != Refusal::none) mailbox.reason = decltype(mailbox.reason)::from(reason);
@@ -83,15 +85,28 @@ bool Calls::holds_orders() const {
          context_.channel.holds.forking;
 }
 
+bool Calls::is_taking_room() const {
+  return (call_ && call_->kind == Kind::commit) || (snapshot_ && !snapshot_->awaits_repair());
+}
+
 Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
   if (!call.pages.within_arena()) return Refusal::invalid;
+  if (takes_room(call.kind) && room_.busy()) return std::nullopt;
   switch (call.kind) {
+    case Kind::no_addresses:
+      return refuse(call, Refusal::limit,
+                    fmt::format("the process's {} of far addresses have no free range so long",
+                                format_size(kArenaBytes)));
     case Kind::commit:
       return commit(call, now);
     case Kind::discard:
     case Kind::unpoison:
     case Kind::release:
       return discard(call);
+    case Kind::fork_tidy:
+      if (!is_worth_tidying()) return Refusal::none;
+      call.kind = Kind::flush;
+      [[fallthrough]];
     case Kind::flush:
       return flush(call);
     case Kind::take_in:
@@ -131,7 +146,7 @@ Calls::Verdict Calls::commit(Call& call, Instant now) {
     call.refusal = verdict;
     return unback(call);
   }
-  charge_run(context_.map.open_extents().size());
+  charge_.expect(0);
   call.begun = false;
   call.refused_at = now;
   return std::nullopt;
@@ -149,22 +164,27 @@ Calls::Verdict Calls::try_commit(Call& call, Instant now) {
   std::vector<Extent>& missing = call.missing;
   if (!std::exchange(call.begun, true)) {
     missing.clear();
+    call.shared.clear();
     for (Page page = call.pages.first; page < call.pages.end(); page = first_page_of(extent_of(page) + 1)) {
       if (!context_.committed(page)) missing.push_back(extent_of(page));
+      if (context_.map.shared(extent_of(page))) call.shared.push_back(extent_of(page));
     }
-    // Charged before the check, so that two processes cannot both take the last of a limit.
-    charge_run(charged_ + missing.size());
-    if (const Result<> allowed = check_limits(0); !missing.empty() && !allowed)
+    room_.keep_all();
+    charge_.expect(missing.size() + relatives_.cost_of(call.shared));
+    if (const Result<> allowed = charge_.check_limits(); !allowed)
       return refuse(call, Refusal::limit, allowed.error());
   }
+  if (const Verdict parted = relatives_.part(call.shared, now); parted != Refusal::none) return parted;
+  call.shared.clear();
   const size_t first = call.backed;
   while (call.backed != missing.size() && budget_.spend()) ++call.backed;
   const auto some = std::span(missing).subspan(first, call.backed - first);
-  if (!back_extents(context_.replicas.record, some)) return refuse(call, Refusal::host, kNoRoomForState);
+  if (!back_extents(context_.replicas.record, some))
+    return refuse(call, Refusal::host, Charge::kNoRoomForState);
   if (missing.size() >= kManyExtents) unmap_versions(context_.replicas.record, some);
   if (call.backed != missing.size()) return std::nullopt;
   if (!commitment_)
-    commitment_.emplace(context_.map, context_.replicas.grants, context_.fleet, missing, claim());
+    commitment_.emplace(context_.map, context_.replicas.grants, context_.fleet, missing, charge_.claim());
   const Verdict verdict = commitment_->step(budget_, now);
   if (verdict) commitment_.reset();
   if (verdict == Refusal::none) context_.table.count_change();
@@ -174,12 +194,11 @@ Calls::Verdict Calls::try_commit(Call& call, Instant now) {
 // The pieces of the range, one for each extent, in which any page may be other than absent zeros.
 std::vector<PageRange> Calls::parts_in_use(PageRange pages) const {
   std::vector<PageRange> parts;
-  const auto& open = context_.map.open_extents();
-  for (auto at = open.lower_bound(extent_of(pages.first)); at != open.end(); ++at) {
-    const Page first = std::max(pages.first, first_page_of(*at));
-    if (first >= pages.end()) break;
-    if (context_.table.holds_any(*at) || context_.table.written(*at)) {
-      parts.push_back({first, std::min(pages.end(), first_page_of(*at + 1)) - first});
+  const Extent end = extent_after(pages);
+  for (Extent at = extent_of(pages.first); (at = context_.next_occupied(at, end)) < end; ++at) {
+    const Page first = std::max(pages.first, first_page_of(at));
+    if (context_.table.holds_any(at) || context_.table.written(at)) {
+      parts.push_back({first, std::min(pages.end(), first_page_of(at + 1)) - first});
     }
   }
   return parts;
@@ -190,13 +209,11 @@ PageRange Calls::next_slice(const Call& call) const {
   Budget budget = context_.budget;
   constexpr int kFramesInUnit = 40;
   const Page first = call.slice.first;
-  const auto& open = context_.map.open_extents();
-  for (auto at = open.lower_bound(extent_of(first));
-       at != open.end() && first_page_of(*at) < call.pages.end(); ++at) {
+  const Extent end = extent_after(call.pages);
+  for (Extent at = extent_of(first); (at = context_.next_occupied(at, end)) < end; ++at) {
     const PageTable& table = context_.table;
-    if (!budget.spend((table.written(*at) ? Budget::kForVersions : 1) +
-                      (table.frames_in(*at) / kFramesInUnit)))
-      return {first, first_page_of(*at) - first};
+    if (!budget.spend((table.written(at) ? Budget::kForVersions : 1) + (table.frames_in(at) / kFramesInUnit)))
+      return {first, first_page_of(at) - first};
   }
   return {first, call.pages.end() - first};
 }
@@ -261,6 +278,7 @@ void Calls::release(PageRange pages) {
   const Extent first = extent_of(pages.first + kExtentPages - 1);
   for (auto at = open.lower_bound(first); at != open.end() && *at < extent_of(pages.end());
        at = open.lower_bound(first)) {
+    relatives_.leave(*at);
     context_.map.close(*at);
   }
   context_.replicas.unback_closed(first, extent_of(pages.end()));
@@ -292,6 +310,18 @@ Calls::Verdict Calls::take_in(PageRange pages) {
   return eviction_.short_of_replicas() && context_.free_frames() == 0 ? Verdict() : Refusal::none;
 }
 
+// Each child of a pool would take room for the dirty pages, and write them back. But a lone child is likely
+// to call exec, and a service needs its pages.
+bool Calls::is_worth_tidying() const {
+  constexpr int kFewExtents = 8;
+  if (context_.run.latency_class || context_.frames.reserved() != 0 || !relatives_.any_living()) return false;
+  int changed = 0;
+  return std::ranges::any_of(context_.map.open_extents(), [&](Extent extent) {
+    return context_.map.has_room(extent) && context_.table.may_have_changed(extent) &&
+           ++changed > kFewExtents;
+  });
+}
+
 // Forks that overlap share one wait, and its verdict.
 Refusal Calls::look_before_fork(Call& call, Instant now) {
   if (!repair_wait_ || (call.kind == Kind::fork_look && fork_waits_since_ == kNever))
@@ -318,15 +348,21 @@ Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
     return std::nullopt;
   if (!std::exchange(call.begun, true)) {
     snapshot_.reset();
-    if (const Result<> allowed = check_limits(charged_); charged_ != 0 && !allowed)
+    const bool may_share = context_.run.commit == channel::Commit::touch;
+    if (const Result<> allowed = charge_.check_limits(context_.map.count_with_room()); !allowed && !may_share)
       return refuse(call, Refusal::limit, allowed.error());
     auto child = context_.surroundings.expect_child();
     if (!child) return refuse(call, Refusal::host, child.error());
-    snapshot_.emplace(context_, loader_, outbox_, eviction_, repair_, std::move(*child), claim(), now);
+    snapshot_.emplace(context_, loader_, outbox_, eviction_, repair_, relatives_, std::move(*child),
+                      charge_.claim(), now);
   }
   call.value = snapshot_->ticket();
-  const Verdict verdict = snapshot_->step(outgoing, budget_, now);
-  if (verdict == Refusal::host) call.cause = kNoRoomForState;
+  Verdict verdict = snapshot_->step(outgoing, budget_, now);
+  if (verdict == Refusal::none) {
+    if (const Result<> allowed = charge_.check_limits(context_.map.count_with_room()); !allowed)
+      verdict = refuse(call, Refusal::limit, allowed.error());
+  }
+  if (verdict == Refusal::host) call.cause = Charge::kNoRoomForState;
   call.awaits_repair_since = snapshot_->awaits_repair() ? std::min(call.awaits_repair_since, now) : kNever;
   if (!verdict && call.kind == Kind::fork_try && call.awaits_repair_since < now - kPatienceOfTry) {
     // The fork looks again next, and its wait goes on.

@@ -4,16 +4,16 @@
 
 #include "host/paging/backoff.h"
 #include "host/paging/calls/snapshot.h"
-#include "host/replicas/commitment.h"
+#include "host/paging/room/write_room.h"
 
 namespace farfence::host {
 
 // Carries out what the process asks through its mailbox. Every call can be repeated from the start.
 class Calls {
  public:
-  Calls(Context& context, Loader& loader, Outbox& outbox, Eviction& eviction, const Repair& repair);
+  Calls(Context& context, Loader& loader, Outbox& outbox, Eviction& eviction, const Repair& repair,
+        Charge& charge, Relatives& relatives, WriteRoom& room);
   Calls(const Calls&) = delete;
-  ~Calls();
 
   // Takes up a new call, if there is one. From then on no fault sees a range that is being discarded.
   void accept();
@@ -22,6 +22,8 @@ class Calls {
 
   // A call needs the evictor to itself, or needs it to keep still.
   [[nodiscard]] bool holds_orders() const;
+  // A call needs the extents to stay as they are.
+  [[nodiscard]] bool is_taking_room() const;
   [[nodiscard]] Snapshot* snapshot() { return snapshot_ ? &*snapshot_ : nullptr; }
   void abandon_fork() { snapshot_.reset(); }
   // For repair, between one look and the next.
@@ -36,7 +38,8 @@ class Calls {
     // A long range is done in slices. The pages before this one are finished, and it is empty between two.
     PageRange slice;
     PageRange unflushed;
-    std::vector<Extent> missing;  // Of a commit, as are the next two.
+    std::vector<Extent> missing;  // Of a commit, as are the next three.
+    std::vector<Extent> shared;
     size_t backed = 0;
     std::optional<channel::Refusal> refusal;
     uint64_t value = 0;  // Of the answer.
@@ -56,6 +59,7 @@ class Calls {
   Verdict flush(Call& call);
   Verdict take_in(PageRange pages);
   channel::Refusal look_before_fork(Call& call, Instant now);
+  [[nodiscard]] bool is_worth_tidying() const;
   Verdict begin_fork(Call& call, Outgoing& outgoing, Instant now);
   [[nodiscard]] PageRange next_slice(const Call& call) const;
   Verdict end_slice(Call& call);
@@ -64,18 +68,19 @@ class Calls {
   void release(PageRange pages);
   bool forget(Page page);
   [[nodiscard]] std::vector<PageRange> parts_in_use(PageRange pages) const;
-  [[nodiscard]] Result<> check_limits(uint64_t for_child) const;
   static channel::Refusal refuse(Call& call, channel::Refusal refusal, std::string cause);
   // Empty unless it is an allocation or a fork that could not be had.
   [[nodiscard]] std::string reason_for(const Call& call, channel::Refusal refusal) const;
-  [[nodiscard]] Claim claim() const { return context_.run.latency_class ? Claim::latency : Claim::batch; }
-  void charge_run(uint64_t extents);
+  [[nodiscard]] std::string advice_for(const Call& call, channel::Refusal refusal) const;
 
   Context& context_;
   Loader& loader_;
   Outbox& outbox_;
   Eviction& eviction_;
   const Repair& repair_;
+  Charge& charge_;
+  Relatives& relatives_;
+  WriteRoom& room_;
   std::optional<Call> call_;
   Backoff backoff_{1ms};
   Budget budget_;  // Of the present step.
@@ -86,7 +91,6 @@ class Calls {
   Instant fork_waits_since_ = kNever;
   Instant looked_at_{};
   std::optional<Snapshot> snapshot_;
-  uint64_t charged_ = 0;  // Extents that count against the run.
 };
 
 }  // namespace farfence::host

@@ -5,21 +5,7 @@
 namespace farfence::host {
 
 using channel::Refusal;
-
-// Whether all that is charged, and `for_child` more, is allowed.
-Result<> Calls::check_limits(uint64_t for_child) const {
-  const RunTerms& run = context_.run;
-  const auto past = [](const char* limit, uint64_t extents) {
-    return fail("{} is {}", limit, format_size(extents * kExtentBytes));
-  };
-  if (run.committed_extents + for_child > run.run_limit_extents)
-    return past("the run's --commit-limit", run.run_limit_extents);
-  if (charged_ > run.process_limit_extents)
-    return past("the host's process-commit-limit", run.process_limit_extents);
-  if (run.user->committed_extents + for_child > run.user->limit_extents)
-    return past("the host's user-commit-limit", run.user->limit_extents);
-  return {};
-}
+using Kind = channel::Call;
 
 Refusal Calls::refuse(Call& call, Refusal refusal, std::string cause) {
   call.cause = std::move(cause);
@@ -27,26 +13,27 @@ Refusal Calls::refuse(Call& call, Refusal refusal, std::string cause) {
 }
 
 std::string Calls::reason_for(const Call& call, Refusal refusal) const {
-  std::string cause = call.cause;
-  if (refusal == Refusal::replicas) {
-    cause = fmt::format("donors in {} failure domains cannot be reached",
-                        context_.map.wanted() == kLeastCopies ? "two" : "three");
-  }
-  if (refusal == Refusal::capacity && context_.fleet.room.has_ended_boots()) {
-    cause =
-        "the donors have no room left, and keep pages of hosts' ended boots; see `farfence free-ended-boots`";
-  } else if (refusal == Refusal::capacity) {
-    cause =
-        claim() == Claim::batch
-            ? "the donors have no room left for the batch class; the rest is kept for services and for repair"
-            : "the donors have no room left but what is kept for repair";
-  }
+  std::string cause = charge_.cause_of(refusal);
+  if (cause.empty()) cause = call.cause;
   if (cause.empty()) return {};
-  return call.kind != channel::Call::commit
-             ? fmt::format("cannot fork with {} of far memory: {}", format_size(charged_ * kExtentBytes),
-                           cause)
-             : fmt::format("cannot allocate {}: {}", format_size(uint64_t{call.pages.count} * kPageBytes),
-                           cause);
+  cause += advice_for(call, refusal);
+  if (call.kind != Kind::commit && call.kind != Kind::no_addresses) {
+    return fmt::format("cannot fork with {} of far memory: {}",
+                       format_size(context_.map.count_committed() * kExtentBytes), cause);
+  }
+  const uint64_t bytes =
+      call.kind == Kind::commit ? call.pages.count * kPageBytes : context_.channel.mailbox.bytes;
+  return fmt::format("cannot allocate {}: {}", format_size(bytes), cause);
+}
+
+std::string Calls::advice_for(const Call& call, Refusal refusal) const {
+  if (context_.run.commit != channel::Commit::map) return {};
+  if (call.kind == Kind::no_addresses) return "; a longer mapping needs `farfence run --commit touch`";
+  const uint64_t written = context_.table.written_pages() * kPageBytes;
+  const uint64_t held = context_.map.count_committed() * kExtentBytes;
+  if ((refusal != Refusal::capacity && refusal != Refusal::limit) || written > held / 2) return {};
+  return fmt::format("; it has written only {} of the {} that it holds, so try `farfence run --commit touch`",
+                     format_size(written), format_size(held));
 }
 
 }  // namespace farfence::host

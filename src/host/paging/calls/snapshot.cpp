@@ -34,6 +34,7 @@ void Inheritance::fill(channel::Channel& channel) const {
     for (size_t word = 0; word < words.size(); ++word)
       channel.used.words[(extent * words.size()) + word].store(words[word], std::memory_order_relaxed);
   }
+  std::ranges::copy(on_touch, channel.on_touch.words.begin());
   InheritedPages::mark_guarded(channel.guarded, resident);
   for (size_t slot = 0; slot < unwritten.size(); ++slot) {
     channel.outbox[slot] = unwritten[slot].contents;
@@ -42,11 +43,12 @@ void Inheritance::fill(channel::Channel& channel) const {
 }
 
 Snapshot::Snapshot(Context& context, Loader& loader, const Outbox& outbox, Eviction& eviction,
-                   const Repair& repair, ChildRecord child, Claim claim, Instant now)
+                   const Repair& repair, Relatives& relatives, ChildRecord child, Claim claim, Instant now)
     : context_(context),
       loader_(loader),
       outbox_(outbox),
       eviction_(eviction),
+      relatives_(relatives),
       child_(std::move(child)),
       claim_(claim),
       repair_wait_(context.map, repair, now) {
@@ -145,8 +147,9 @@ bool Snapshot::copy_versions(Budget& budget) {
 std::optional<Refusal> Snapshot::clone(Outgoing& outgoing, Budget& budget, Instant now) {
   ExtentMap& clones = child_.replicas->map;
   Grants& grants = child_.replicas->grants;
-  const size_t count = context_.map.open_extents().size();
-  if (clones.open_extents().size() != count && !ask_for_clones(budget)) return start_again(now);
+  const bool all_asked_for = clones.open_extents().size() == context_.map.open_extents().size();
+  if (!all_asked_for && !ask_for_clones(budget)) return start_again(now);
+  const size_t count = context_.map.count_with_room();
   grants.send(outgoing, now);
   if (budget.ran_out()) return std::nullopt;
   if (!grants.idle()) return await_clones(now);
@@ -164,18 +167,29 @@ std::optional<Refusal> Snapshot::clone(Outgoing& outgoing, Budget& budget, Insta
 // The clones count as complete only if the originals are, by a view no older than the child's.
 bool Snapshot::ask_for_clones(Budget& budget) {
   const Ceiling ceiling = context_.fleet.room.ceiling(claim_);
-  Replicas& child = *child_.replicas;
   const std::vector<Extent> extents = walk_on(budget, 1);
-  for (const Extent extent : extents) {
-    child.map.open(extent);
-    child.map.groups().inherit(extent, context_.map.groups());
-    for (const Copy& copy : context_.map.copies(extent)) {
-      if (copy.complete && context_.map.view()[copy.donor()].up())
-        child.grants.add_clone(extent, copy, ceiling);
-    }
-  }
+  for (const Extent extent : extents) ask_for_clones(extent, ceiling);
   context_.map.refresh();
-  return std::ranges::all_of(extents, [&](Extent extent) { return context_.map.whole(extent); });
+  return std::ranges::all_of(
+      extents, [&](Extent extent) { return context_.map.whole(extent) || !context_.map.committed(extent); });
+}
+
+// The child may inherit dirty pages only where it has room. So the parent has none elsewhere either, and gets
+// none before the fork has ended.
+void Snapshot::ask_for_clones(Extent extent, Ceiling ceiling) {
+  Replicas& child = *child_.replicas;
+  const bool can_wait = context_.channel.on_touch.test(extent) && !context_.table.may_have_changed(extent);
+  if (can_wait && !context_.map.written(extent)) return context_.map.close(extent);
+  child.map.open(extent);
+  child.map.groups().inherit(extent, context_.map.groups());
+  if (can_wait) {
+    relatives_.share(extent, child.record.fork);
+    child.map.set_shared_since(extent, context_.replicas.record.extents[extent].shared_since);
+  }
+  for (const Copy& copy : context_.map.copies(extent)) {
+    if (!copy.complete || !context_.map.view()[copy.donor()].up()) continue;
+    can_wait ? child.grants.add_shared_clone(extent, copy) : child.grants.add_clone(extent, copy, ceiling);
+  }
 }
 
 std::optional<Refusal> Snapshot::await_clones(Instant now) {
@@ -225,7 +239,9 @@ void Snapshot::on_grant_reply(const wire::Header& header, wire::Reader reader) {
 std::optional<Inheritance> Snapshot::hand_over() {
   if (stage_ != ForkStage::frozen) return std::nullopt;
   Inheritance inheritance{.record = {.replicas = std::move(child_.replicas), .ticket = child_.ticket}};
-  for (const Extent extent : context_.map.open_extents()) {
+  inheritance.on_touch.assign(context_.channel.on_touch.words.begin(), context_.channel.on_touch.words.end());
+  for (Extent extent = 0; (extent = context_.next_occupied(extent, kArenaExtents)) < kArenaExtents;
+       ++extent) {
     context_.table.list_resident(extent, inheritance.resident);
     if (!context_.table.holds_any(extent) && !context_.table.written(extent)) continue;
     auto& words = inheritance.used.emplace_back(extent, Inheritance::Bits{}).second;

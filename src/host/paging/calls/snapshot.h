@@ -5,6 +5,7 @@
 #include "host/paging/calls/repair_wait.h"
 #include "host/paging/evicting/eviction.h"
 #include "host/paging/fetching/loader.h"
+#include "host/paging/room/relatives.h"
 #include "host/replicas/budget.h"
 #include "host/replicas/clone_room.h"
 
@@ -30,7 +31,8 @@ struct Inheritance {
   ChildRecord record;
   std::vector<ResidentRun> resident;
   std::vector<UnwrittenPage> unwritten;
-  std::vector<std::pair<Extent, Bits>> used;  // As in the channel.
+  std::vector<std::pair<Extent, Bits>> used;  // As in the channel, like the next.
+  std::vector<uint64_t> on_touch;
 };
 
 // Prepares a fork. Once the donors have every page that is not in a frame, twice over, it has them clone
@@ -39,7 +41,7 @@ struct Inheritance {
 class Snapshot {
  public:
   Snapshot(Context& context, Loader& loader, const Outbox& outbox, Eviction& eviction, const Repair& repair,
-           ChildRecord child, Claim claim, Instant now);
+           Relatives& relatives, ChildRecord child, Claim claim, Instant now);
   Snapshot(const Snapshot&) = delete;
   ~Snapshot();
 
@@ -66,6 +68,7 @@ class Snapshot {
   [[nodiscard]] bool copy_versions(Budget& budget);
   std::optional<channel::Refusal> clone(Outgoing& outgoing, Budget& budget, Instant now);
   [[nodiscard]] bool ask_for_clones(Budget& budget);
+  void ask_for_clones(Extent extent, Ceiling ceiling);
   std::optional<channel::Refusal> await_clones(Instant now);
   std::optional<channel::Refusal> on_clones_missing(Instant now);
   void start_cloning();
@@ -75,6 +78,7 @@ class Snapshot {
   Loader& loader_;
   const Outbox& outbox_;
   Eviction& eviction_;
+  Relatives& relatives_;
   ChildRecord child_;
   Claim claim_;
   ForkStage& stage_ = context_.fork;

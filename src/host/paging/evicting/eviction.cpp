@@ -57,7 +57,8 @@ void Eviction::restore(const channel::Order& order, OrderBooks& books) {
     for (Page page = step.pages.first; page < step.pages.end() && victims.size() < channel::kOrderPages;
          ++page) {
       const Victim victim{page, step.action == Action::move, order.pages[victims.size()].slot};
-      if (!context_.committed(page) || context_.table.state(page) != PageState::absent) return;
+      if ((victim.dirty && !context_.committed(page)) || context_.table.state(page) != PageState::absent)
+        return;
       if (victim.dirty && !outbox_.lend_exactly(victim.slot)) return;
       context_.table.set_state(page, victim.dirty ? PageState::moving : PageState::dropping);
       victims.push_back(victim);

@@ -39,7 +39,8 @@ bool Faults::try_plain(const Fault& fault, Errands& errands, Instant now) {
   const bool write = fault.write || fault.protection;
   // A hold outlasts the change of a `foreign` bit, so it is looked at first.
   if (context_.channel.holds.stop(page, write) || context_.channel.foreign.test(page) ||
-      context_.discarding.contains(page) || is_dubious(fault) || (write && context_.short_of_replicas)) {
+      context_.discarding.contains(page) || is_dubious(fault) ||
+      (write && (context_.short_of_replicas || !context_.has_room(page)))) {
     return false;
   }
   const PageWord word = context_.table.word(page);
@@ -91,6 +92,7 @@ Instant Faults::serve(FaultList& faults, Errands& errands, Instant now) {
     if (fault.hinted) served(fault);
   }
   stale_faults_.wake_threads(context_.space);
+  long_waits_.wake_threads(context_.space);
   return waiting_.empty() ? kNever : backoff_.next_look(now);
 }
 
@@ -138,19 +140,19 @@ void Faults::take_hints(FaultList& faults) {
 std::optional<Fault> Faults::make_sense_of(Fault fault) const {
   if (!fault.hinted && !fault.nudged) return fault;
   const Page page = fault.page;
-  if (!context_.committed(page) || context_.channel.holds.stop(page, /*write=*/false)) return std::nullopt;
+  if (!context_.in_use(page) || context_.channel.holds.stop(page, /*write=*/false)) return std::nullopt;
   const PageState state = context_.table.state(page);
   const wire::Version version = context_.table.version(page);
   // Only the `writable` bit tells that an empty page is neither free nor foreign.
   const bool empty = version == 0 && state == PageState::absent;
   if (version == kLostVersion || (empty && !context_.channel.writable.test(page))) return std::nullopt;
-  fault.write = fault.write && context_.may_dirty(page);
+  fault.write = fault.write && context_.is_writable(page);
   fault.protection = is_mapped(state);
   return fault.protection && !fault.write ? std::nullopt : std::optional(fault);
 }
 
 bool Faults::is_dubious(const Fault& fault) const {
-  return !context_.committed(fault.page) || (fault.write && !context_.channel.writable.test(fault.page));
+  return !context_.in_use(fault.page) || (fault.write && !context_.channel.writable.test(fault.page));
 }
 
 // Whether the process holds this fault. If so, it will also wake the thread.
@@ -173,7 +175,10 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
     return context_.space.unprotect({page, 1});
   if (leave_to_process(fault)) return true;  // Later, as a hold outlasts the `foreign` bit that it clears.
   if (context_.discarding.contains(page) || !context_.drops.versions_hold()) return false;
-  if (is_dubious(fault) && !stale_faults_.came_back(page, context_.map.revision())) return true;
+  if (is_dubious(fault) && !stale_faults_.came_back(page, context_.revision_of_use())) return true;
+  if ((fault.write || fault.protection) && !context_.has_room(page) &&
+      (context_.in_use(page) || context_.table.state(page) != PageState::absent))
+    return serve_without_room(fault, now);
   switch (const PageState state = context_.table.state(page)) {
     case PageState::absent:
       return serve_absent(fault, now);
@@ -194,6 +199,12 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
     default:
       return serve_mapped(fault, state, now);
   }
+}
+
+// A thread that has long waited may have left by a signal, so it is woken first.
+bool Faults::serve_without_room(const Fault& fault, Instant now) {
+  if (room_.await(fault.page, now) || fault.hinted || fault.nudged) return false;
+  return !long_waits_.came_back(fault.page, /*revision=*/0) || room_.fail(fault, now);
 }
 
 bool Faults::serve_loading(const Fault& fault, Instant now) {
@@ -245,7 +256,7 @@ bool Faults::serve_absent(const Fault& fault, Instant now) {
   const Page page = fault.page;
   const wire::Version version = context_.table.version(page);
   if (version == kLostVersion) context_.table.confirm_loss(page);
-  if (!context_.committed(page) || version == kLostVersion) {
+  if (!context_.in_use(page) || version == kLostVersion) {
     refuse(page);
     return true;
   }
@@ -295,8 +306,10 @@ Stop Faults::install(Page page, const std::byte* contents, bool writable) {
 }
 
 void Faults::refuse(Page page) {
+  // A process marks an extent without a call, and then looks for used pages. So one of the two sees the
+  // other.
   context_.table.mark_used(page);
-  context_.poisoned |= context_.space.poison(page);
+  if (context_.committed(page) || !context_.in_use(page)) context_.poisoned |= context_.space.poison(page);
   context_.space.wake({page, 1});
 }
 
@@ -368,6 +381,7 @@ void Faults::judge_pins(Instant now) {
 }
 
 void Faults::consult_policy(const Fault& fault, Absence absence, Instant now) {
+  if (fault.write && absence != Absence::remote) room_.look_ahead_of(fault.page);
   ahead_.clear();
   context_.policy.on_absent(fault.page, absence, fault.write, now, ahead_);
   context_.review_scanning();

@@ -7,6 +7,7 @@
 #include "host/paging/fetching/frame_queue.h"
 #include "host/paging/fetching/prefetch.h"
 #include "host/paging/fetching/stale_faults.h"
+#include "host/paging/room/write_room.h"
 
 namespace farfence::host {
 
@@ -17,8 +18,14 @@ namespace farfence::host {
 // inside the gate, and the others under the lock. Either way, the caller is left with errands.
 class Faults {
  public:
-  Faults(Context& context, Loader& loader, Outbox& outbox, Eviction& eviction, Prefetch& prefetch)
-      : context_(context), loader_(loader), outbox_(outbox), eviction_(eviction), prefetch_(prefetch) {}
+  Faults(Context& context, Loader& loader, Outbox& outbox, Eviction& eviction, Prefetch& prefetch,
+         WriteRoom& room)
+      : context_(context),
+        loader_(loader),
+        outbox_(outbox),
+        eviction_(eviction),
+        prefetch_(prefetch),
+        room_(room) {}
 
   // Inside the gate. Takes those that it serves out of the list.
   void serve_plain(FaultList& faults, Errands& errands, Instant now);
@@ -49,6 +56,7 @@ class Faults {
   bool try_plain(const Fault& fault, Errands& errands, Instant now);
   // Each returns false if the fault must wait.
   bool try_serve(const Fault& fault, Instant now);
+  bool serve_without_room(const Fault& fault, Instant now);
   bool serve_mapped(const Fault& fault, PageState state, Instant now);
   bool serve_loading(const Fault& fault, Instant now);
   bool serve_absent(const Fault& fault, Instant now);
@@ -71,8 +79,10 @@ class Faults {
   Outbox& outbox_;
   Eviction& eviction_;
   Prefetch& prefetch_;
+  WriteRoom& room_;
   std::vector<Waiting> waiting_;
   StaleFaults stale_faults_;
+  StaleFaults long_waits_;      // For room.
   Errands* errands_ = nullptr;  // During serve.
   ReadAhead ahead_;
   uint64_t overdrawn_by_reads_ = 0;  // Since replicas fell short. Writes may not have these frames.

@@ -318,6 +318,7 @@ TEST_F(LockedPages, AreFatalOnlyAfterTwoSecondsInWhichTheDaemonRan) {
 class FreshRuns : public LoneProcess, protected StoredPages {
  protected:
   void queue(PageRange pages, bool write = true) {
+    for (const Page page : {pages.first, pages.end() - 1}) replicas.map.commit(extent_of(page));
     for (Page page = pages.first; page < pages.end(); ++page) loader.read_ahead(page, write);
   }
   Pages fill(Delivery& delivery) {
@@ -374,7 +375,10 @@ TEST_F(FreshRuns, AreCancelledOrWaitedForBeforeAFork) {
   Eviction eviction(context, outbox);
   const Repair repair(replicas.map, replicas.grants, fleet, *this);
   auto child = std::make_unique<Replicas>(Mapping::zeroed(sizeof(PartitionRecord)), Fd(), fleet);
-  Snapshot snapshot(context, loader, outbox, eviction, repair, {std::move(child), 1}, Claim::batch, now);
+  Charge charge(context);
+  Relatives relatives(context, charge);
+  Snapshot snapshot(context, loader, outbox, eviction, repair, relatives, {std::move(child), 1}, Claim::batch,
+                    now);
   EXPECT_EQ(snapshot.step(bulk_lane.outgoing, context.budget, now), std::nullopt);
   EXPECT_EQ(context.table.count(PageState::loading), 0);
 

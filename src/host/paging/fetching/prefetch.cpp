@@ -78,14 +78,16 @@ bool Prefetch::grant(Wish wish, bool may_dirty, uint64_t& free_frames) {
     loader_.ahead().add(page);
     return true;
   }
-  if (!context_.committed(page) || context_.table.state(page) != PageState::absent ||
+  if (!context_.in_use(page) || context_.table.state(page) != PageState::absent ||
       context_.discarding.contains(page) || context_.channel.holds.stop(page, /*write=*/false) ||
       !context_.table.inherited.may_load(context_.table, context_.frames)) {
     return true;
   }
   const wire::Version version = context_.table.version(page);
   if (version == kLostVersion) return true;
-  if (version == 0 && (wish.stored_only || !context_.may_dirty(page))) return true;
+  if (version == 0 &&
+      (wish.stored_only || !(wish.write ? context_.may_dirty(page) : context_.is_writable(page))))
+    return true;
   if (free_frames <= kFramesLeftForDemand) return false;
   // Plain misses take frames and pages meanwhile.
   if (!loader_.read_ahead(page, may_dirty && (wish.write || version == 0),

@@ -11,7 +11,7 @@ namespace farfence::host {
 // whose fault makes no sense is first woken, and only one that comes back is believed.
 class StaleFaults {
  public:
-  // `revision` is that of the extent map.
+  // `revision` changes when extents come into use or leave it.
   bool came_back(Page page, uint64_t revision) {
     constexpr size_t kMostWoken = 4096;
     if (std::exchange(revision_, revision) != revision || woken_.size() > kMostWoken) woken_.clear();

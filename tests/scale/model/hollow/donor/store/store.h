@@ -139,7 +139,8 @@ class Store {
   }
 
   // No upkeep, no restart and no absent host are modelled.
-  static void forget_foreign_pages(const CallerId& /*owner*/, const wire::Sync& /*sync*/) {}
+  static bool make_writable(const CopyKey& /*key*/) { return true; }
+  static bool forget_foreign_pages(const CallerId& /*owner*/, const wire::Sync& /*sync*/) { return true; }
   static void add_rescue(const wire::Absentee& /*host*/, uint64_t /*ticket*/) {}
   static void note_rescues_listed(const CallerId& /*owner*/) {}
   static bool free_unlisted_rescue(const CopyKey& /*key*/) { return false; }

@@ -1,0 +1,49 @@
+#include "host/paging/room/charge.h"
+
+#include "base/units.h"
+
+namespace farfence::host {
+
+using channel::Refusal;
+
+void Charge::review() {
+  const uint64_t extents = context_.map.count_with_room() + expected_;
+  add(static_cast<int64_t>(extents - std::exchange(charged_, extents)));
+  context_.channel.statistics.committed_pages = context_.map.count_committed() * kExtentPages;
+}
+
+void Charge::add(int64_t extents) {
+  context_.run.committed_extents += extents;
+  context_.run.user->committed_extents += extents;
+}
+
+Result<> Charge::check_limits(uint64_t for_child) const {
+  const RunTerms& run = context_.run;
+  const auto past = [](const char* limit, uint64_t extents) {
+    return fail("{} is {}", limit, format_size(extents * kExtentBytes));
+  };
+  if (expected_ + for_child == 0) return {};
+  if (run.committed_extents + for_child > run.run_limit_extents)
+    return past("the run's --commit-limit", run.run_limit_extents);
+  if (context_.map.count_committed() + expected_ > run.process_limit_extents)
+    return past("the host's process-commit-limit", run.process_limit_extents);
+  if (run.user->committed_extents + for_child > run.user->limit_extents)
+    return past("the host's user-commit-limit", run.user->limit_extents);
+  return {};
+}
+
+std::string Charge::cause_of(Refusal refusal) const {
+  if (refusal == Refusal::replicas) {
+    return fmt::format("donors in {} failure domains cannot be reached",
+                       context_.map.wanted() == kLeastCopies ? "two" : "three");
+  }
+  if (refusal != Refusal::capacity) return {};
+  if (context_.fleet.room.has_ended_boots())
+    return "the donors have no room left, and keep pages of hosts' ended boots; see `farfence "
+           "free-ended-boots`";
+  return claim() == Claim::batch ? "the donors have no room left for the batch class; the rest is kept for "
+                                   "services and for repair"
+                                 : "the donors have no room left but what is kept for repair";
+}
+
+}  // namespace farfence::host

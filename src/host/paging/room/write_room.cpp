@@ -1,0 +1,201 @@
+#include "host/paging/room/write_room.h"
+
+#include <algorithm>
+
+namespace farfence::host {
+namespace {
+
+using channel::Refusal;
+
+constexpr Extent kMostAtOnce = 64;
+constexpr Extent kBehindForEachAhead = 4;
+constexpr size_t kMostRemembered = 1024;
+constexpr Duration kRestAfterRefusal = 100ms;
+constexpr Duration kSparingFor = 1s;
+constexpr Duration kPatienceOfParent = 1s;
+// A write that waits is looked at far more often. So it has gone, or this daemon was paused.
+constexpr Duration kNeedLasts = 1s;
+
+}  // namespace
+
+bool WriteRoom::await(Page page, Instant now) {
+  const auto [entry, is_new] = needs_.try_emplace(extent_of(page));
+  Need& need = entry->second;
+  if (is_new || now - need.looked_at > kNeedLasts) {
+    need = {.since = now};
+    news_ = true;
+    if (!context_.committed(page)) look_ahead_of(page);
+  }
+  need.looked_at = now;
+  return !need.hopeless;
+}
+
+bool WriteRoom::fail(const Fault& fault, Instant now) {
+  if (signalled_) return false;
+  Need& need = needs_.at(extent_of(fault.page));
+  need.hopeless = false;  // The program may free something, so the next failure needs another refusal.
+  need.ask_at = now + kSparingFor / 2;
+  const std::string reason = "cannot write to more memory: " + need.cause;
+  if (fault.page == failed_.page && fault.thread == failed_.thread && need.since < failed_at_) {
+    context_.kill_notice.give(reason, now);  // It blocks or ignores the signal, or is in a system call.
+    return true;
+  }
+  if (context_.run.on_refusal) context_.run.on_refusal(need.refusal, reason);
+  channel::RefusedWrite& notice = context_.channel.refused_write;
+  notice.thread = fault.thread;
+  notice.page = fault.page;
+  notice.reason = decltype(notice.reason)::from(reason);
+  notice.untold = signalled_ = news_ = true;
+  context_.surroundings.ring_evictor();
+  failed_ = fault;
+  failed_at_ = now;
+  return true;
+}
+
+void WriteRoom::look_ahead_of(Page page) {
+  const Extent extent = extent_of(page);
+  if (context_.run.commit != channel::Commit::touch || std::exchange(looked_ahead_of_, extent) == extent)
+    return;
+  const auto is_filled = [&](Extent other) {
+    return context_.map.has_room(other) && (context_.table.holds_any(other) || context_.table.written(other));
+  };
+  Extent behind = 0;
+  while (behind < std::min(extent, kMostAtOnce * kBehindForEachAhead) && is_filled(extent - behind - 1))
+    ++behind;
+  const Extent lead = (behind + 1) / kBehindForEachAhead;
+  const Extent end = std::min(extent + 1 + lead, kArenaExtents);
+  Extent next = extent + 1;
+  while (next < end && context_.map.has_room(next)) ++next;
+  if (next - (extent + 1) > lead / 2) return;
+  for (; next < end && context_.channel.writable.test(first_page_of(next)); ++next) {
+    if (!context_.map.committed(next)) news_ |= ahead_.insert(next).second;
+  }
+}
+
+bool WriteRoom::lacks_room(Extent extent) const {
+  return context_.channel.on_touch.test(extent) && !context_.map.has_room(extent);
+}
+
+Instant WriteRoom::step(Instant now) {
+  std::erase_if(needs_, [&](const auto& entry) {
+    return now - entry.second.looked_at > kNeedLasts || !lacks_room(entry.first);
+  });
+  if (signalled_ && !context_.channel.refused_write.untold) {
+    signalled_ = false;
+    context_.space.wake({failed_.page, 1});
+  }
+  if (const auto verdict = busy() ? ask(now) : std::nullopt)
+    end(*verdict, verdict == Refusal::host ? Charge::kNoRoomForState : charge_.cause_of(*verdict), now);
+  return !has_work() ? kNever : now + (busy() ? 1ms : 10ms);
+}
+
+void WriteRoom::begin(Instant now) {
+  if (busy()) return;
+  choose(now);
+  if (!busy()) return;
+  charge_.expect(relatives_.cost_of(asked_));
+  if (const Result<> allowed = charge_.check_limits(); !allowed)
+    return end(Refusal::limit, allowed.error(), now);
+  step(now);
+}
+
+void WriteRoom::choose(Instant now) {
+  if (now < sparing_until_) {
+    ahead_.clear();
+    const auto first =
+        std::ranges::min_element(needs_, {}, [](const auto& entry) { return entry.second.ask_at; });
+    if (first != needs_.end() && first->second.ask_at <= now) asked_.push_back(first->first);
+  } else {
+    for (const auto& [extent, need] : needs_) {
+      if (asked_.size() < kMostAtOnce) asked_.push_back(extent);
+      ahead_.erase(extent);
+    }
+    while (!ahead_.empty() && asked_.size() < kMostAtOnce)
+      asked_.push_back(ahead_.extract(ahead_.begin()).value());
+  }
+  std::erase_if(asked_, [&](Extent extent) { return !lacks_room(extent); });
+  std::ranges::sort(asked_);
+  std::ranges::copy_if(asked_, std::back_inserter(fresh_),
+                       [&](Extent extent) { return !context_.map.shared(extent); });
+}
+
+std::optional<Refusal> WriteRoom::ask(Instant now) {
+  if (!commitment_) {
+    if (const auto verdict = relatives_.part(asked_, now); verdict != Refusal::none || fresh_.empty())
+      return verdict;
+    commitment_.emplace(context_.map, context_.replicas.grants, context_.fleet, fresh_, charge_.claim());
+  }
+  // At every step, since a call may have released them meanwhile.
+  return back_extents(context_.replicas.record, fresh_) ? commitment_->step(now) : Refusal::host;
+}
+
+void WriteRoom::end(Refusal verdict, const std::string& cause, Instant now) {
+  commitment_.reset();
+  for (const Extent extent : std::exchange(fresh_, {})) {
+    if (verdict != Refusal::none || !context_.channel.on_touch.test(extent)) {
+      release(extent);
+    } else if (!needs_.contains(extent)) {
+      granted_ahead_.push_back(extent);
+      if (granted_ahead_.size() > kMostRemembered) granted_ahead_.pop_front();
+    }
+  }
+  std::erase_if(needs_, [&](const auto& entry) { return !lacks_room(entry.first); });
+  if (verdict != Refusal::none) {
+    sparing_until_ = now + kSparingFor;
+    const auto entry = asked_.size() == 1 ? needs_.find(asked_.front()) : needs_.end();
+    if (entry != needs_.end() && !give_back_unused()) {
+      entry->second.refusal = verdict;
+      entry->second.cause = cause;
+      note_refusal(entry->first, entry->second, now);
+    }
+  }
+  asked_.clear();
+  ++verdicts_;
+  context_.table.count_change();
+  charge_.expect(0);
+}
+
+void WriteRoom::note_refusal(Extent extent, Need& need, Instant now) {
+  need.ask_at = now + kRestAfterRefusal;
+  if (need.refusal == Refusal::replicas) {
+    need.hopeless = now - need.since >= kPatienceWithOutage;
+    return;
+  }
+  need.refused_since = std::min(need.refused_since, now);
+  if (now - need.refused_since >= kPatienceOfParent && relatives_.reclaim(extent)) {
+    if (context_.run.on_refusal)
+      context_.run.on_refusal(need.refusal, "cannot keep a child's memory apart: " + need.cause);
+    need.refused_since = now;
+  }
+  const bool donor_is_away = std::ranges::any_of(context_.map.view(), [](const DonorView& donor) {
+    return !donor.up() && donor.health != Health::gone;
+  });
+  need.hopeless =
+      now - need.refused_since >= kPatience &&
+      (need.refusal != Refusal::capacity || !donor_is_away || now - need.since >= kPatienceWithOutage);
+}
+
+// Returns whether there was any.
+bool WriteRoom::give_back_unused() {
+  bool any = false;
+  for (const Extent extent : std::exchange(granted_ahead_, {})) {
+    if (!context_.map.has_room(extent) || context_.table.holds_any(extent) || context_.table.written(extent))
+      continue;
+    release(extent);
+    any = true;
+  }
+  return any;
+}
+
+void WriteRoom::release(Extent extent) {
+  if (context_.map.open_extents().contains(extent)) context_.map.close(extent);
+  context_.replicas.unback_closed(extent, extent + 1);
+}
+
+Instant WriteRoom::waiting_since() const {
+  Instant since = kNever;
+  for (const auto& [extent, need] : needs_) since = std::min(since, need.since);
+  return since;
+}
+
+}  // namespace farfence::host

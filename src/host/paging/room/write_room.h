@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+
+#include "host/paging/room/relatives.h"
+#include "host/replicas/commitment.h"
+
+namespace farfence::host {
+
+// Gets room for the extents that are marked `on_touch`: when a write waits for one, and a little ahead of a
+// program that fills memory in order. Until then their pages are mapped only write-protected.
+//
+// One request is with the donors at a time, and none beside a commit call or a fork.
+class WriteRoom {
+ public:
+  // How long a write waits while it is refused room, and if a donor's return might help.
+  static constexpr Duration kPatience = 5s;
+  static constexpr Duration kPatienceWithOutage = 60s;
+
+  WriteRoom(Context& context, Charge& charge, Relatives& relatives)
+      : context_(context), charge_(charge), relatives_(relatives) {}
+
+  // For a write that lacks room, and again at each look. False once it has waited long enough.
+  [[nodiscard]] bool await(Page page, Instant now);
+  // Raises SIGBUS for such a write. False if it has to wait for its turn.
+  [[nodiscard]] bool fail(const Fault& fault, Instant now);
+  // For a write to a page that held nothing.
+  void look_ahead_of(Page page);
+  // A commit call counts on the room that its extents have, so none may be given back.
+  void keep_all() { granted_ahead_.clear(); }
+
+  // Whether `begin` has something new to ask for.
+  bool take_news() { return std::exchange(news_, false); }
+  [[nodiscard]] bool has_work() const { return busy() || !needs_.empty() || !ahead_.empty() || signalled_; }
+  [[nodiscard]] bool busy() const { return !asked_.empty(); }
+  // These two need the gate closed. `step` returns when to call both again.
+  Instant step(Instant now);
+  void begin(Instant now);
+
+  [[nodiscard]] uint64_t verdicts() const { return verdicts_; }
+  [[nodiscard]] Instant waiting_since() const;
+
+ private:
+  struct Need {
+    Instant since;
+    Instant looked_at;
+    Instant ask_at{};
+    Instant refused_since = kNever;  // Other than for an outage.
+    channel::Refusal refusal{};      // The latest.
+    std::string cause;
+    bool hopeless = false;
+  };
+
+  [[nodiscard]] bool lacks_room(Extent extent) const;
+  void choose(Instant now);
+  std::optional<channel::Refusal> ask(Instant now);
+  void end(channel::Refusal verdict, const std::string& cause, Instant now);
+  void note_refusal(Extent extent, Need& need, Instant now);
+  bool give_back_unused();
+  void release(Extent extent);
+
+  Context& context_;
+  Charge& charge_;
+  Relatives& relatives_;
+  std::map<Extent, Need> needs_;
+  absl::btree_set<Extent> ahead_;     // To be asked for.
+  std::deque<Extent> granted_ahead_;  // Lately.
+  std::vector<Extent> asked_;
+  std::vector<Extent> fresh_;  // Those of them that are not shared.
+  std::optional<Commitment> commitment_;
+  Extent looked_ahead_of_ = kArenaExtents;
+  Instant sparing_until_{};  // After a refusal, extents are asked for singly, and none ahead.
+  Fault failed_;             // The last write that did.
+  Instant failed_at_{};
+  bool signalled_ = false;  // Its thread has yet to be woken.
+  bool news_ = false;
+  uint64_t verdicts_ = 0;
+};
+
+}  // namespace farfence::host

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <vector>
+
+#include "host/replicas/grants.h"
+#include "host/replicas/standstill.h"
+
+namespace farfence::host {
+
+// One attempt to give shared extents room of their own, on every donor that would get their writes.
+// A copy whose donor has none moves to another.
+class Parting {
+ public:
+  Parting(ExtentMap& map, Grants& grants, Fleet& fleet, std::span<const Extent> extents, Claim claim);
+
+  // Call after every event, and again soon, until it gives the verdict.
+  std::optional<channel::Refusal> step(absl::FunctionRef<void(Extent)> on_parted, Instant now);
+
+ private:
+  std::optional<channel::Refusal> part(Extent extent, Ceiling ceiling, Instant now);
+
+  ExtentMap& map_;
+  Grants& grants_;
+  Fleet& fleet_;
+  std::vector<Extent> left_;
+  Claim claim_;
+  std::map<Extent, size_t> moves_;
+  Standstill standstill_;
+};
+
+}  // namespace farfence::host
