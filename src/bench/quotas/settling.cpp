@@ -7,6 +7,7 @@ namespace {
 constexpr double kServiceRate = 1'000'000;
 constexpr double kTargetSeconds = 60;
 constexpr double kQuotaTolerance = 0.02;  // Of the cache.
+constexpr double kMostMisses = 0.05;
 constexpr double kMissTolerance = 0.01;
 
 // The time after which every service's figure for each second stays near its last.
@@ -29,16 +30,19 @@ Findings judge(const Experiment& experiment, const Trace& trace, size_t first_se
     return static_cast<double>(second.last(i).quota) / experiment.frames(1);
   };
   const auto misses = [](const Trace& second, size_t i) { return second.miss_ratio(i); };
+  const auto excess = [&](const Trace& second, size_t i) { return std::max(misses(second, i), kMostMisses); };
   // The last seconds are left out, as a real program's clock is not quite the trace's.
   const Duration length = experiment.duration - 2s;
   double worst = 0;
   for (size_t i = first_service; i < trace.programs(); ++i)
     worst = std::max(worst, trace.between(length - 1s, length).miss_ratio(i));
-  return {{event + ": quotas settle, s",
-           seconds_to_settle(trace, length, first_service, kQuotaTolerance, quota), kTargetSeconds},
-          {"  hit rates settle, s", seconds_to_settle(trace, length, first_service, kMissTolerance, misses),
-           kTargetSeconds},
-          {"  the worst service's misses then, %", 100 * worst, 5}};
+  return {
+      {event + ": quotas settle, s", seconds_to_settle(trace, length, first_service, kQuotaTolerance, quota),
+       kTargetSeconds},
+      {"  all miss under 5%, s", seconds_to_settle(trace, length, first_service, 0, excess), kTargetSeconds},
+      {"  hit rates settle, s", seconds_to_settle(trace, length, first_service, kMissTolerance, misses),
+       kTargetSeconds},
+      {"  the worst service's misses then, %", 100 * worst, 100 * kMostMisses}};
 }
 
 }  // namespace
