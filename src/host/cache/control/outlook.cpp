@@ -61,9 +61,9 @@ nlohmann::json Outlook::overall(std::span<const double> sizes) const {
 
 Curve Outlook::anchored(const Curve& misses, uint64_t own, std::span<const double> sizes) const {
   const auto size = static_cast<double>(own);
-  return Curve::tabulate(sizes,
-                         [&](double frames) { return recent_.anchor(misses.at(frames), misses.at(size)); })
-      .falling(size, last_.whole);
+  const auto moved = [&](double frames) { return recent_.anchor(misses.at(frames), misses.at(size)); };
+  const Curve bounded = Curve::tabulate(sizes, moved).falling(size, last_.whole);
+  return Curve::tabulate(sizes, [&](double frames) { return bounded.at(frames); });
 }
 
 bool Outlook::is_measured() const { return counted_ >= kMissesToMeasure; }

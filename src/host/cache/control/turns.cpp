@@ -87,7 +87,7 @@ void dismiss(Line& line, uint64_t pool, Instant now) {
   std::erase_if(line, [](const Tenant* job) { return !job->turn; });
 }
 
-// A job must first have filled most of its share. Of those that join together, the largest goes first.
+// Jobs must first have filled most of their frames. Of those that join together, the largest goes first.
 void admit(Line& line, std::span<Tenant* const> tenants, uint64_t frames, Instant now) {
   Line wider = line;
   for (Tenant* job : tenants) {
@@ -101,9 +101,10 @@ void admit(Line& line, std::span<Tenant* const> tenants, uint64_t frames, Instan
   while (wider.size() >= 2) {
     const uint64_t pool = pool_of(wider, tenants, frames);
     const uint64_t share = pool / wider.size();
+    uint64_t held = 0;
+    for (const Tenant* job : wider) held += job->held;
     const auto stays_out = [&](const Tenant* job) {
-      return !job->turn &&
-             (job->held < share * 3 / 4 || prospect_of(*job, share, pool).speed_up < kSpeedUpToJoin);
+      return !job->turn && (held < pool * 3 / 4 || prospect_of(*job, share, pool).speed_up < kSpeedUpToJoin);
     };
     if (std::erase_if(wider, stays_out) > 0) continue;
     for (size_t i = line.size(); i < wider.size(); ++i)

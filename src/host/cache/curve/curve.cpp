@@ -35,12 +35,16 @@ Curve Curve::times(double factor) const {
 }
 
 Curve Curve::falling(double from, double end) const {
-  Curve lower = *this;
-  for (Point& point : lower.points_) {
-    if (point.frames <= from) continue;
-    point.value =
-        point.frames >= end ? 0 : std::min(point.value, at(from) * (end - point.frames) / (end - from));
+  end = std::max(end, from + 1);
+  Curve lower;
+  for (const auto [frames, value] : points_) {
+    if (frames < from) lower.add(frames, value);
   }
+  lower.add(from, at(from));
+  for (const auto [frames, value] : points_) {
+    if (frames < end) lower.add(frames, std::min(value, at(from) * (end - frames) / (end - from)));
+  }
+  lower.add(end, 0);
   return lower;
 }
 

@@ -15,6 +15,14 @@ TEST(Curve, HullTurnsACliffIntoASlope) {
   EXPECT_DOUBLE_EQ(cliff.hull().at(1000), 0);
 }
 
+TEST(Curve, FallsToZeroBeyondItsLastPoint) {
+  const Curve level = Curve::tabulate(std::array{0.0, 100.0}, [](double size) { return 3 - size / 100; });
+  const Curve falling = level.falling(200, 400);
+  EXPECT_DOUBLE_EQ(falling.at(150), 2);
+  EXPECT_DOUBLE_EQ(falling.at(300), 1);
+  EXPECT_DOUBLE_EQ(falling.at(500), 0);
+}
+
 TEST(ReturnTimes, EstimatesSurvivalThoughWatchesAreCutShort) {
   constexpr double kMeanAge = 100;
   Dice dice(1);
