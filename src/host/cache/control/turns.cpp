@@ -108,7 +108,7 @@ void admit(Line& line, std::span<Tenant* const> tenants, uint64_t frames, Instan
     };
     if (std::erase_if(wider, stays_out) > 0) continue;
     for (size_t i = line.size(); i < wider.size(); ++i)
-      wider[i]->turn = Turn{.need = prospect_of(*wider[i], share, pool).frames};
+      wider[i]->turn = Turn{.need = prospect_of(*wider[i], share, pool).frames * 9 / 8};  // With read-ahead.
     line = wider;
     return;
   }
