@@ -43,8 +43,9 @@ TEST(Controller, KeepsThePagesOfServicesAmongManyJobs) {
 
 TEST(Controller, FollowsAHotSetThatMoves) {
   bench::Experiment brief = kSmall;
+  brief.pace = 1.5;
   brief.settling = 2s;
-  brief.duration = 20s;
+  brief.duration = 12s;
   expect_met(time_to_settle(brief));
 }
 
