@@ -101,8 +101,8 @@ void Account::update_member() {
   if (inherited_ > 0 && total_admitted_ == 0) return;  // Its partition is still entering those pages.
   member_.scanning = gauge_.behaviour() == Behaviour::scanning;
   // Pinned pages are queued again for each try at evicting them, which shows no use.
-  member_.valued = std::min(gauge_.valued_pages() + gauge_.passing_frames(),
-                            member_.pins == 0 ? kUnlimited : minus_or_zero(held(), member_.pins));
+  member_.valued =
+      std::min(gauge_.claimed_frames(), member_.pins == 0 ? kUnlimited : minus_or_zero(held(), member_.pins));
   if (!member_.is_copy()) return;
   member_.earned = kWorkingMinimum + 2 * minus_or_zero(total_admitted_, inherited_);
   // A worker that always hits faults nothing in.

@@ -19,7 +19,7 @@ constexpr double kSleepingWaitPerTimedWait = 3;
 
 // A reservation makes even a scan a service, so it also takes the place of trust in new memory.
 Gauge::Trust trust_in(const RunEntry& run, const Tenant& tenant) {
-  if (tenant.turn) return {tenant.quota, tenant.quota, tenant.quota};
+  if (tenant.turn) return {tenant.quota, tenant.quota, tenant.quota, tenant.quota};
   if (!run.latency()) return {};
   return {.buffers = tenant.fair_share, .filled = run.is_unreserved_service() ? tenant.fair_share : 0};
 }

@@ -12,6 +12,7 @@ constexpr uint64_t kTrialPages = 512;
 constexpr uint64_t kScannedPerStart = 64;  // Finding a scan's streams costs some misses that no quota saves.
 constexpr Duration kFillMemory = 500ms;
 constexpr Duration kPassingMemory = 2s;
+constexpr Duration kPeakMemory = 10s;
 constexpr Duration kTrialInterval = 1min;
 constexpr Duration kIdleTime = 10s;
 constexpr uint64_t kIdleProbes = 32;
@@ -92,6 +93,11 @@ void Gauge::classify(Instant now, const Trust& trust) {
   valued_pages_ = reusable_ + valued_spent_;
 
   const uint64_t pages = reusable_ + spent_;
+  if (pages >= peak_pages_ * 7 / 8 || now >= peak_until_) {
+    peak_pages_ = now < peak_until_ ? std::max(peak_pages_, pages) : pages;
+    peak_until_ = now + kPeakMemory;
+  }
+  peak_pages_ = std::min(peak_pages_, trust.peak);
   const uint64_t passing = std::max(need_.exchange(0), pages) - pages;
   if (passing >= passing_frames_ || now >= passing_until_) {
     passing_frames_ = passing;

@@ -49,6 +49,7 @@ class Gauge {
     uint64_t buffers = 0;  // Memory that it soon frees.
     uint64_t filled = 0;   // New memory, and read-ahead.
     uint64_t scanned = 0;
+    uint64_t peak = 0;  // What it had a few seconds ago.
   };
   // Misses a second by resident pages.
   struct Reading {
@@ -68,6 +69,10 @@ class Gauge {
   [[nodiscard]] uint64_t valued_pages() const { return valued_pages_; }
   // What it has lately needed beyond its pages: for read-ahead, and for memory that it soon freed.
   [[nodiscard]] uint64_t passing_frames() const { return passing_frames_; }
+  // The frames that count as used, for any purpose.
+  [[nodiscard]] uint64_t claimed_frames() const {
+    return std::max(valued_pages_ + passing_frames_, peak_pages_);
+  }
   // All that hold something, resident or not.
   [[nodiscard]] uint64_t written_pages() const { return written_; }
   [[nodiscard]] double miss_rate() const { return miss_rate_; }
@@ -121,6 +126,8 @@ class Gauge {
   uint64_t valued_pages_ = 0;
   uint64_t passing_frames_ = 0;
   Instant passing_until_;
+  uint64_t peak_pages_ = 0;
+  Instant peak_until_;
   Instant last_read_;
   Traffic at_last_read_;
   double pages_at_last_read_ = 1;
