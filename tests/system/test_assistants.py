@@ -2,6 +2,7 @@
 
 import os
 import time
+from pathlib import Path
 
 import pytest
 
@@ -95,9 +96,10 @@ def test_with_the_library_alone_none_is_root_for_longer_than_the_evictor(cluster
     assert_it_ends_well(program)
 
 
-def start_and_pause(cluster):
+def start_and_pause(cluster, *prefix):
     # As root the evictor would have a filter of its own, and the kernel would refuse one for all threads.
-    program = start(cluster, "setpriv", "--reuid=4101", "--inh-caps=+dac_override", "--ambient-caps=+dac_override")
+    program = start(cluster, "setpriv", "--reuid=4101", "--inh-caps=+dac_override", "--ambient-caps=+dac_override",
+                    *prefix)
     tell(program, "pause = threading.Lock(); pause.acquire(); draw = random.randrange; "
                   "random.randrange = lambda *range: (pause.acquire(), pause.release(), draw(*range))[2]")
     wait_until(lambda: not assistants_of(program), what="the assistants to end")
@@ -111,15 +113,40 @@ def test_none_starts_under_a_later_filter(cluster):
     assert_it_ends_well(program)
 
 
-@pytest.mark.known_bug("filter-races-an-assistant", shows="assert -31 == 0")
-def test_a_filter_comes_just_as_one_starts(cluster):
-    program = start_and_pause(cluster)
+def hold_next_clone(cluster, program):
     evictor = evictors_of(program.pid)[0]
     # A tracer stops a call before any filter sees it.
     tracer = cluster.spawn(["strace", "-qq", "-etrace=clone", "-einject=clone:delay_enter=60s", "-p", evictor.name])
     wait_until(lambda: f"TracerPid:\t{tracer.pid}" in (evictor / "status").read_text(), what="the tracer")
     tell(program, f"import resource; resource.setrlimit(resource.RLIMIT_CORE, (0, 0)); {RESUME}")
     wait_until(lambda: (evictor / "syscall").read_text().startswith("56 "), what="the evictor's clone")
+    return tracer
+
+
+def test_in_a_run_a_filter_waits_for_one_that_is_starting(cluster):
+    program = start_and_pause(cluster, *cluster.prefix(heap="local"))
+    tracer = hold_next_clone(cluster, program)
+    tell(program, f"installer = threading.Thread(target=exec, args=[{FORBID_CLONE!r}, globals()]); installer.start()")
+    print("print(installer.native_id)", file=program.stdin, flush=True)
+    installer = Path(f"/proc/{program.pid}/task/{int(program.stdout.readline())}")
+    assert program.stdout.readline() == "done\n"
+
+    def waits_or_is_done():
+        try:
+            call = (installer / "syscall").read_text().split()
+        except OSError:
+            return True
+        return call[0] == "202" and call[2] == "0x0"  # Python's own futexes are private.
+
+    wait_until(waits_or_is_done, what="the call of seccomp")
+    tracer.kill()
+    assert_it_ends_well(program)
+
+
+@pytest.mark.known_bug("filter-races-an-assistant", shows="assert -31 == 0")
+def test_a_filter_comes_just_as_one_starts(cluster):
+    program = start_and_pause(cluster)
+    tracer = hold_next_clone(cluster, program)
     tell(program, FORBID_CLONE)
     tracer.kill()
     assert_it_ends_well(program)

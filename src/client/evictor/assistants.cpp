@@ -42,7 +42,8 @@ void Assistants::open(channel::Channel& channel, int doorbell, int clone_flags) 
   clone_flags_ = clone_flags;
   own_status_ = open_in(AT_FDCWD, "/proc/thread-self/status");
   start_one_at_ = 0;
-  dismissed_ = false;
+  starting_ = 0;
+  stopped_ = dismissed_ = false;
   for (std::atomic<uint64_t>& claimed : claimed_) claimed = 0;
   for (Word& thread_id : thread_ids_) thread_id = 0;
 }
@@ -64,10 +65,16 @@ bool Assistants::carry_out_order() {
   return order.has_value();
 }
 
+void Assistants::stop_starting() {
+  stopped_ = true;
+  while (const uint32_t starting = starting_) sleep_while(starting_, starting);
+}
+
 void Assistants::start_one() {
+  const WordLock lock(starting_);
   const auto index =
       static_cast<uint32_t>(std::find(thread_ids_.begin(), thread_ids_.end(), 0U) - thread_ids_.begin());
-  if (index == kMost || may_have_new_filter() || !remover_.prepare_for(index + 1)) return;
+  if (index == kMost || stopped_ || may_have_new_filter() || !remover_.prepare_for(index + 1)) return;
   thread_ids_[index] = kStarting;
   const long thread =
       start_thread(clone_flags_, stacks_[index].end(), thread_ids_[index], assist, this, index + 1);

@@ -29,6 +29,9 @@ class Assistants {
   // Returns once they have finished their orders, and gone.
   void dismiss();
 
+  // For any thread, before it puts a filter on all. Returns once none is starting, and no other ever does.
+  void stop_starting();
+
   // Zero stands for none.
   [[nodiscard]] std::span<const Word> thread_ids() const { return thread_ids_; }
 
@@ -51,6 +54,8 @@ class Assistants {
   long own_status_ = -1;
   std::optional<uint64_t> filters_;
   uint64_t start_one_at_ = 0;  // If orders go on queueing. Zero if they are not.
+  std::atomic<bool> stopped_ = false;
+  Word starting_ = 0;  // A WordLock.
   std::atomic<bool> dismissed_ = false;
   std::array<std::atomic<uint64_t>, channel::kOrders> claimed_{};  // Follows each order's `issued`.
   std::array<Word, kMost> thread_ids_{};  // The kernel clears each when its thread has gone.

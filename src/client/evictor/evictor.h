@@ -63,6 +63,8 @@ class Evictor {
 
   // Before the process gets a ring, or a child that shares its memory.
   void expect_unlisted_descriptors() { remover_.kernel_held_pages().expect_unlisted_descriptors(); }
+  // Before the program puts a seccomp filter on all its threads. Any thread may call it at any time.
+  void expect_filter() { assistants_.stop_starting(); }
 
   // Makes the thread look at the mailbox.
   void ring();

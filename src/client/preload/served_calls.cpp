@@ -33,6 +33,12 @@ constexpr std::array kDivertedCalls{
     SYS_brk,           SYS_capset,          SYS_clone3,         SYS_mlockall,
     SYS_chroot,        SYS_pivot_root};
 
+// Without a filter, the call only asks whether the kernel knows the flag.
+bool filters_all_threads(const Arguments& of_seccomp) {
+  return static_cast<int>(of_seccomp[0]) == SECCOMP_SET_MODE_FILTER &&
+         (of_seccomp[1] & SECCOMP_FILTER_FLAG_TSYNC) != 0 && of_seccomp[2] != 0;
+}
+
 bool may_touch_arena(const Arena& arena, uintptr_t address, size_t bytes) {
   return address < arena.address_of(kArenaPages) &&
          (address >= arena.address_of(0) || bytes > arena.address_of(0) - address);
@@ -228,8 +234,10 @@ std::optional<long> handle_system_call(Attachment& attachment, SystemCall& call)
       return set_up_ring(arguments[0], reinterpret_cast<io_uring_params*>(arguments[1]));
     case SYS_pidfd_getfd:
       return take_descriptor(arguments);
-    case SYS_prctl:
     case SYS_seccomp:
+      if (attached && filters_all_threads(arguments)) attachment.host.evictor.expect_filter();
+      [[fallthrough]];
+    case SYS_prctl:
       if (static_cast<int>(arguments[0]) ==
           (call.number == SYS_prctl ? PR_SET_SECCOMP : SECCOMP_SET_MODE_FILTER))
         prepare_for_programs_filter(reinterpret_cast<const sock_fprog*>(arguments[2]));
