@@ -120,6 +120,14 @@ bool is_nudge(const siginfo_t& info) {
   return info.si_code == SI_SIGIO || (is_bare && own_stack != nullptr);
 }
 
+bool nudged_page_has_come() {
+  const Attachment* attachment = current_attachment();
+  if (attachment == nullptr) return false;
+  const channel::Channel& channel = attachment->host.evictor.channel();
+  const uint32_t answer = channel.nudges.answers[own_slot].word;
+  return answer != 0 && has_come(channel, answer);
+}
+
 void await_nudged_page(const stack_t& signal_stack) {
   was_nudged = true;
   const Attachment* attachment = current_attachment();

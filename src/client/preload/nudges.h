@@ -18,5 +18,7 @@ long exchange_signal_stack(const Attachment& attachment, const stack_t* wanted, 
 bool is_nudge(const siginfo_t& info);
 // What a nudged thread does, in the handler of SIGSYS and with every signal blocked.
 void await_nudged_page(const stack_t& signal_stack);
+// Whether that would return at once.
+bool nudged_page_has_come();
 
 }  // namespace farfence::client
