@@ -9,11 +9,12 @@
 
 namespace farfence::host {
 
-// Whether a process's threads would leave cores for the workers, if each spun through its misses.
-// Safe for any thread.
+// Whether a process's threads would leave cores for the workers, if each spun through its misses, and would
+// not make its TLB flushes too slow. Safe for any thread.
 class Crowding {
  public:
-  explicit Crowding(unsigned cores) : cores_(cores) {}
+  Crowding(unsigned cores, const std::atomic<uint32_t>& assistants)
+      : cores_(cores), assistants_(assistants) {}
 
   void note_fault(int tid, Instant now) {
     faults_.fetch_add(1, std::memory_order_relaxed);
@@ -31,16 +32,22 @@ class Crowding {
   // Threads of a crowd also queue, so they spin for longer than a lone miss takes.
   static constexpr Duration kSpinForEachFault = 100us;
   static constexpr Duration kWorkForEachFault = 15us;
+  // Eviction takes this many only if it flushes all the time, and each flush interrupts every spinner.
+  static constexpr uint32_t kManyAssistants = 2;
+  static constexpr double kMostSpinnersAmongFlushes = 8;
 
   void close_window(Duration length, Instant now) {
     double threads = 0;
     for (std::atomic<uint64_t>& word : threads_) threads += std::popcount(word.exchange(0));
     const double rate = faults_.exchange(0) / to_seconds(length);
     const double spinners = std::min(threads, rate * to_seconds(kSpinForEachFault));
-    if (spinners + rate * to_seconds(kWorkForEachFault) > cores_) crowded_until_ = now + kMemory;
+    const bool slows_flushes = assistants_ >= kManyAssistants && threads > kMostSpinnersAmongFlushes;
+    if (slows_flushes || spinners + rate * to_seconds(kWorkForEachFault) > cores_)
+      crowded_until_ = now + kMemory;
   }
 
   const unsigned cores_;
+  const std::atomic<uint32_t>& assistants_;
   std::atomic<Instant> since_{};
   std::atomic<Instant> crowded_until_{};
   std::atomic<unsigned> faults_ = 0;

@@ -15,7 +15,8 @@ class OnTwentyFourCores : public testing::Test {
     return crowding.fits(now);
   }
 
-  Crowding crowding{24};
+  std::atomic<uint32_t> assistants = 0;
+  Crowding crowding{24, assistants};
   Instant now{1h};
 };
 
@@ -27,6 +28,13 @@ TEST_F(OnTwentyFourCores, ThreadsThatOnlyMissFitIfTheirWorkersDoToo) {
 TEST_F(OnTwentyFourCores, ACrowdFitsWhileItSeldomMisses) {
   EXPECT_FALSE(fits(1000, 400'000));
   EXPECT_TRUE(fits(1000, 20'000));
+}
+
+TEST_F(OnTwentyFourCores, OnlyAFewThreadsFitWhileEvictionKeepsFlushing) {
+  EXPECT_TRUE(fits(16, 90'000));
+  assistants = 3;
+  EXPECT_FALSE(fits(16, 90'000));
+  EXPECT_TRUE(fits(8, 90'000));
 }
 
 }  // namespace

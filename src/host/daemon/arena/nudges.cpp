@@ -65,7 +65,7 @@ unsigned host_cores() {
 }  // namespace
 
 Nudges::Nudges(channel::Channel& channel, uint64_t arena_address)
-    : channel_(channel), arena_(arena_address), crowding_(host_cores()) {}
+    : channel_(channel), arena_(arena_address), crowding_(host_cores(), channel.assistants) {}
 
 uint64_t Nudges::head_of(size_t index) const {
   return __atomic_load_n(&reinterpret_cast<const perf_event_mmap_page*>(ring(index))->data_head,
