@@ -30,12 +30,10 @@ constexpr unsigned kHurriedOrderBudget = 2000;
 // A busy process keeps as many frames in hand as it uses while an order queues, is carried out and is
 // written.
 constexpr Duration kTimeToFree = 8ms;
-constexpr uint64_t kLargestBatch = 128;    // That an order waits for.
-constexpr Duration kPressureLasts = 20ms;  // After a fault has waited for a frame, batches are smaller.
-// Keeps the lock's hold short. Before Linux 6.16 each drop flushes too, and so several evictors can share
-// them.
-constexpr unsigned kMostScatteredSteps = 160;
-constexpr uint64_t kLeastToOverlap = 16;  // Pages that are worth an order beside another.
+constexpr uint64_t kLargestBatch = 128;        // That an order waits for.
+constexpr Duration kPressureLasts = 200ms;     // After a fault has waited for a frame, batches are smaller.
+constexpr unsigned kMostScatteredSteps = 160;  // Keeps the lock's hold short.
+constexpr uint64_t kLeastToOverlap = 16;       // Pages that are worth an order beside another.
 
 }  // namespace
 
@@ -290,10 +288,12 @@ void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
   const InheritedPages& inherited = context_.table.inherited;
   const bool by_block = leaves_by_block() && !inherited.has_many_copies(context_.frames);
   const unsigned most_steps = by_block ? channel::kOrderSteps - kBlockPages : kMostScatteredSteps;
+  const uint64_t most_drops = by_block ? most_steps : most_separate_drops();
   unsigned cost = 0;
   unsigned steps = 0;
   for (size_t seen = 0; seen < kLongestSearch && victims_.size() < count; ++seen) {
     if (steps >= most_steps || cost >= (hurried ? kHurriedOrderBudget : kOrderBudget)) return;
+    if (steps >= most_drops && cost == steps * kCostOfDrop) return;
     if (!may_move_more() && !clean_only) return;
     if (shared_first && copies_in_turn_ == 0 && !victims_.empty()) return;
     const auto page = next_victim(shared_first);
@@ -326,6 +326,13 @@ void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
     steps += added;
     cost += added * (dirty ? kCostOfMove : kCostOfDrop);
   }
+}
+
+// Before Linux 6.16 each drop flushes too. The slack must then be enough for every evictor to have an order.
+uint64_t Eviction::most_separate_drops() const {
+  constexpr uint64_t kLeast = 32;
+  const uint64_t assistants = context_.channel.assistants.load(std::memory_order_relaxed);
+  return std::max(frames_to_keep_free() / (assistants + 4), kLeast);
 }
 
 // Passing over the dirty pages can cost a process its best clean ones, so a short stall is left to the slack.
@@ -394,6 +401,7 @@ void Eviction::issue_victims() {
   size_t moves = 0;
   for (size_t index = clean + 1; index < rest.size(); ++index)
     moves += rest[index].page != rest[index - 1].page + 1 ? 1 : 0;
+  last_were_mixed_ = clean > kFewMoves && moves > kFewMoves;
   if (clean != 0 && moves > kFewMoves && may_order(2)) {
     issue(rest.first(clean));
     rest = rest.subspan(clean);

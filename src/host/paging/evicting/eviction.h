@@ -22,7 +22,9 @@ class Eviction {
   bool settle(Instant now);
 
   // Whether evict would have something to do.
-  [[nodiscard]] bool is_due(Instant now) const { return may_order() && frames_until_due(now) <= 0; }
+  [[nodiscard]] bool is_due(Instant now) const {
+    return may_order(last_were_mixed_ ? 2 : 1) && frames_until_due(now) <= 0;
+  }
   [[nodiscard]] int64_t frames_until_due(Instant now) const;
   // Orders pages out if too few frames are free, and follows the quota down. Returns when to call again.
   // `pressed` says that a fault waits for a frame.
@@ -82,6 +84,7 @@ class Eviction {
   void order_probes(Instant now);
   // False if the page is no longer in that state, as when a worker has begun to lift its protection.
   bool take(Page page, PageState state);
+  [[nodiscard]] uint64_t most_separate_drops() const;
   [[nodiscard]] bool seeks_clean_pages(Instant now) const;
   [[nodiscard]] bool leaves_by_block() const;
   unsigned take_neighbours(Page page, uint64_t count);
@@ -104,6 +107,7 @@ class Eviction {
   std::vector<Page> passed_over_;  // During that search.
 
   Instant last_order_{};
+  bool last_were_mixed_ = false;  // Many clean and dirty victims, so the next will want two orders as well.
   Instant pressed_until_{};
   uint64_t copies_in_turn_ = 0;  // How many more of a child's own pages than of its others have lately left.
 
