@@ -55,9 +55,9 @@ std::optional<uint64_t> Assistants::count_filters() const {
 
 bool Assistants::carry_out_order() {
   const std::optional<uint32_t> order = claim_order();
-  if (!order || !oldest_waiting()) {
+  if (!order) {
     start_one_at_ = 0;
-  } else if (__rdtsc() >= start_one_at_) {
+  } else if (oldest_waiting() && __rdtsc() >= start_one_at_) {
     if (start_one_at_ != 0) start_one();
     start_one_at_ = __rdtsc() + kTicksOfQueueing;
   }

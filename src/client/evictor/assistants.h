@@ -53,7 +53,7 @@ class Assistants {
   int clone_flags_ = 0;
   long own_status_ = -1;
   std::optional<uint64_t> filters_;
-  uint64_t start_one_at_ = 0;  // If orders go on queueing. Zero if they are not.
+  uint64_t start_one_at_ = 0;  // If an order waits then, and it has had no rest since. Or zero.
   std::atomic<bool> stopped_ = false;
   Word starting_ = 0;  // A WordLock.
   std::atomic<bool> dismissed_ = false;
