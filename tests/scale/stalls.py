@@ -139,5 +139,21 @@ def donor_restarts(hosts=8, donors=4, scans=6, donor_mib=2048, rate=20, link="25
         return figures | {"restarts": tail(programs, began - 1, time.time()), "failed": finish(programs)["failed"]}
 
 
+def two_deaths(donors=4, scan_mib=512, seconds=3):
+    """A service beside a scan that rewrites. The fullest donor is killed, and after the repair the next."""
+    with Cluster(donors=donors, cache="128M", donor_size=f"{2 * scan_mib + 512}M") as cluster, keep_apart(cluster), \
+            start_service(cluster) as service, \
+            Program(cluster.socket(), {}, "scan", size=f"{scan_mib}M", rewrite=True) as scan:
+        await_warm([service, scan])
+        figures = {"steady": watch([service], seconds)}
+        for death in "first", "second":
+            alive = [donor for donor in cluster.status()["donors"] if donor["state"] == "up"]
+            killed = time.time()
+            cluster.kill(max(alive, key=lambda donor: donor["committed_bytes"])["name"])
+            cluster.wait_for(lambda status: time.time() > killed + 4 and not status["single_copy_bytes"])
+            figures[death] = tail([service], killed - 1, time.time())
+        return figures | {"failed": finish([service, scan])["failed"]}
+
+
 if __name__ == "__main__":
-    raise SystemExit(run_scenario(__doc__, snapshots, large_host, donor_restarts))
+    raise SystemExit(run_scenario(__doc__, snapshots, large_host, donor_restarts, two_deaths))
