@@ -27,8 +27,13 @@ def ask(shell, statement):
     return shell.stdout.readline()
 
 
-def gib_fetched(cluster):
-    return sum(partition["pages_read"] for partition in cluster.partitions()) * 4096 / GiB
+def bytes_moved(cluster):
+    partitions = cluster.partitions()
+    loopback = next(line for line in Path("/proc/net/dev").read_text().splitlines() if "lo:" in line)
+    return {"fetched": 4096 * sum(partition["pages_read"] for partition in partitions),
+            "written": 4096 * sum(partition["pages_written"] for partition in partitions),
+            "missed": 4096 * sum(partition["misses"] for partition in partitions),
+            "on_loopback": int(loopback.split()[1])}
 
 
 def measure(cluster, options, table):
@@ -51,12 +56,13 @@ def measure(cluster, options, table):
             began = time.monotonic()
             assert set(threads.map(lambda shell: ask(shell, create + "SELECT 1;"), shells)) == {"1\n"}
             loading = time.monotonic() - began
-            began, before = time.monotonic(), gib_fetched(cluster)
+            began, before = time.monotonic(), bytes_moved(cluster)
             rate = sum(threads.map(sums_per_second, shells))
-            fetched = (gib_fetched(cluster) - before) / (time.monotonic() - began)
+            moved = {name: round((count - before[name]) / GiB / (time.monotonic() - began), 3)
+                     for name, count in bytes_moved(cluster).items()}
         print(json.dumps({"table": table, "compress": compress, "loading_seconds": round(loading, 2),
                           "million_rows_per_second": round(rate * options.rows / 1e6, 2),
-                          "gib_fetched_per_second": round(fetched, 2)}), flush=True)
+                          "gib_per_second": moved}), flush=True)
         for shell in shells:
             shell.kill()
         cluster.wait_for(lambda status: not any(host["partitions"] for host in status["hosts"]))

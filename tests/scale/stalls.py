@@ -139,10 +139,10 @@ def donor_restarts(hosts=8, donors=4, scans=6, donor_mib=2048, rate=20, link="25
         return figures | {"restarts": tail(programs, began - 1, time.time()), "failed": finish(programs)["failed"]}
 
 
-def two_deaths(donors=4, scan_mib=512, seconds=3):
+def two_deaths(donors=4, scan_mib=512, rate=0, seconds=3):
     """A service beside a scan that rewrites. The fullest donor is killed, and after the repair the next."""
     with Cluster(donors=donors, cache="128M", donor_size=f"{2 * scan_mib + 512}M") as cluster, keep_apart(cluster), \
-            start_service(cluster) as service, \
+            start_service(cluster, rate=rate) as service, \
             Program(cluster.socket(), {}, "scan", size=f"{scan_mib}M", rewrite=True) as scan:
         await_warm([service, scan])
         figures = {"steady": watch([service], seconds)}
