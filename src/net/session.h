@@ -3,7 +3,6 @@
 
 #include <bit>
 
-#include "crypto/key_agreement.h"
 #include "net/cluster_keys.h"
 #include "net/envelope.h"
 #include "net/path.h"
@@ -49,26 +48,8 @@ class Session {
   Path path;
 
  private:
-  // It never leaves the node, so it needs no nonce. Sealed pages end with their seal and checksum.
-  [[nodiscard]] const Tag& digest_of(Bytes pages, bool sending) const {
-    thread_local Tag digest;
-    thread_local std::tuple<const void*, const void*, size_t, std::array<std::byte, 24>> last;
-    decltype(last) these{made_under_.get(), sending ? pages.data() : nullptr, pages.size(), {}};
-    std::ranges::copy(pages.last(24), std::get<3>(these).begin());
-    if (std::exchange(last, these) != these || !sending) digest = for_pages_.authenticate({}, {pages});
-    return digest;
-  }
-
-  [[nodiscard]] Tag tag_under(const AesGcm& cipher, const Envelope& envelope, Bytes added,
-                              uint32_t callers_port, Bytes head, Bytes payload) const {
-    if (envelope.purpose == Purpose::request && wire::header_of(head).kind == wire::Kind::write) {
-      const bool sending = !payload.empty();
-      if (!sending) {
-        payload = wire::Reader(head).rest();
-        head = head.first(head.size() - payload.size());
-      }
-      if (payload.size() >= sizeof(wire::SealedPage)) payload = digest_of(payload, sending);
-    }
+  static Tag tag_under(const AesGcm& cipher, const Envelope& envelope, Bytes added, uint32_t callers_port,
+                       Bytes head, Bytes payload) {
     if (envelope.purpose == Purpose::sealed_reply || envelope.purpose == Purpose::rehearsal) {
       // The head says where it ends, and is covered as far as it says.
       head = head.first(head.size() - wire::Reader(head).rest().size());
@@ -85,7 +66,6 @@ class Session {
   AesGcm sending_;
   AesGcm receiving_;
   HeldKey made_under_;
-  AesGcm for_pages_{derive_key(made_under_->key, "pages", {})};
   wire::Announcement other_end_;
 };
 
