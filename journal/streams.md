@@ -78,6 +78,24 @@ Asking was a smaller part than we had thought. In a profile, waking threads led,
 The rebuilt pools had first left a lone scan at 1.8-2.1 GiB/s, and at 0.9-1.3 on a quiet guest, with or without streams. The worker that set the next turn's timer went on to map replies, and no sleeper knew of it.
 A worker that takes a reply now wakes another for a turn that is due.
 
+## Scans that rewrite
+
+Cores for each GiB/s of one scan of 512 MiB, in two runs each on ten cores. The host's include the evictors, and a poller that spins between the scan's faults.
+
+| | GiB/s | Host | Donors | With the test for [held pages](held-pages.md): GiB/s | Host | Donors |
+|---|--:|--:|--:|--:|--:|--:|
+| Reading; the targets are 1.0 and 0.4 | 2.87-3.01 | 1.5-1.6 | 0.36-0.37 | 2.82-2.87 | 1.6 | 0.38 |
+| Rewriting; 2.2 and 1.2 | 1.36-1.48 | 3.4-3.6 | 1.3 | 0.86-0.87 | 5.8-6.0 | 1.6 |
+
+With no spare worker, reading took 0.95-1.2 of the host's cores for each GiB/s, but at half the rate. So much of the excess pays for sharing one scan among cores, and for waiting awake.
+
+**One tag for all donors: rejected.** In the commit "Try authenticating written pages once for all their donors", a write's tag covers a secret digest of its pages, which the next message reuses.
+GMAC fell from 3.1% of the bulk workers' time to 1.6%, which is 0.13 µs of a page's 13. The rate was 1.47-1.52 GiB/s against 1.35-1.46, and the cores for each were the same within the spread.
+That does not pay for a second construction, whose key all nodes would share. Covering only the pages' checksums would be unsafe, since anybody can forge those.
+
+**Recycled frames: only in a bare probe.** An evicted dirty frame is filled again and moved back in, so the kernel neither frees nor allocates one. In one run the probe's host took 4.3 µs a page without that, and 3.4 when it filled the frames by `process_vm_writev`, as a daemon must.
+In the product that would save at most 7%, before the cost of a further order to the evictor, which alone can move pages. It would also add a state that forks, holds and restarts must know. So it was not built there.
+
 ## Sockets
 
 In µs for each datagram, in a loop on loopback:
