@@ -169,6 +169,9 @@ struct RunEntry {
   [[nodiscard]] uint64_t covered() const { return owner != nullptr ? owner->allowance : allowance; }
   [[nodiscard]] uint64_t unused_escrow() const { return minus_or_zero(escrow, covered()); }
   [[nodiscard]] uint64_t charge() const { return allowance + unused_escrow(); }
+  [[nodiscard]] bool is_relative(const Member& member) const {
+    return owner != nullptr ? owner != &member : member.is_copy();
+  }
   [[nodiscard]] bool could_own(const Member& member) const {
     return member.may_own && room_of(member).at_most >= cost();
   }

@@ -102,6 +102,11 @@ bool Ledger::overdraw(Member& member, uint64_t frames, Overdraft reach) {
   const RunEntry& run = *member.run;
   member.last_overdrawn = now_;
   if (reach == Overdraft::for_pins) member.pins = std::max<uint64_t>(member.pins, member.notice.stuck);
+  // If it has frames beside its locks, it need only wait until eviction has passed those.
+  if (const uint64_t locked = member.record->locked; reach == Overdraft::for_pins && locked != 0 &&
+                                                     member.notice.stuck <= locked &&
+                                                     member.used() >= locked + kWorkingMinimum)
+    reach = Overdraft::within_cache;
   if (overdraft_of(run) + frames > std::max(headroom(run), locked_by(run) + kLeastHeadroom / 2) ||
       (reach == Overdraft::within_cache && frames > std::min(available(), left_in_cgroups(member))) ||
       !run.cgroups_of(member).take_spare(frames))
@@ -225,12 +230,9 @@ uint64_t Ledger::within_reach(const Member& member) const {
 }
 
 uint64_t Ledger::unfilled() const {
-  uint64_t frames = available();
-  for (const RunEntry& run : runs_) {
-    frames += run.unused_escrow();
-    for (const Member& member : run.members) frames += minus_or_zero(member.allowance, member.notice.held);
-  }
-  return frames;
+  const auto empty = [](const Member& member) { return minus_or_zero(member.allowance, member.notice.held); };
+  return available() +
+         sum_of(runs_, [&](const auto& run) { return run.unused_escrow() + sum_of(run.members, empty); });
 }
 
 uint64_t Ledger::headroom(const RunEntry& run) const {

@@ -13,10 +13,6 @@ uint64_t owned_by(const Member& member) {
   return member.run->owner == &member ? member.run->usable_reservation() : 0;
 }
 
-bool is_relative(const Member& member) {
-  return member.run->owner != nullptr ? member.run->owner != &member : member.is_copy();
-}
-
 // Pages that cannot leave cause no misses, so the controller sees no use in them.
 uint64_t due_to_pins(const RunEntry& run, uint64_t pins, uint64_t valued, Tier tier, uint64_t window) {
   if (pins == 0 || tier == Tier::window) return 0;
@@ -65,9 +61,10 @@ class Planner {
 
   [[nodiscard]] FrameClaim need_of(const Member& member, Tier tier) const {
     if (is_fixed(member)) return {member.allowance, member.allowance};
-    const uint64_t worth = std::min({worth_in(tier, member.valued, member.scanning, window_),
-                                     tier == Tier::rest ? kUnlimited : member.earned,
-                                     is_relative(member) ? kUnlimited : member.run->stated_limit});
+    const uint64_t worth =
+        std::min({worth_in(tier, member.valued, member.scanning, window_),
+                  tier == Tier::rest ? kUnlimited : member.earned,
+                  member.run->is_relative(member) ? kUnlimited : member.run->stated_limit});
     const uint64_t pinned = due_to_pins(*member.run, member.pins, member.valued, tier, window_);
     return {least_for(member),
             std::min({member.demand, std::max(worth, pinned), member.run->room_of(member).now})};
@@ -93,15 +90,15 @@ class Planner {
     if (tier == Tier::window) sum.ceiling = std::min(sum.ceiling, window_ + (run.owner != nullptr ? own : 0));
     // Its headroom may lie beyond its limit. What it has stated was admitted, and goes before any quota.
     const uint64_t wanted = sum_of(run.members, [&](const Member& member) {
-      if (is_relative(member)) return need_of(member, Tier::unproven).ceiling;
+      if (run.is_relative(member)) return need_of(member, Tier::rest).ceiling;
       return due_to_pins(run, run.stated_headroom != 0 ? member.pins : 0, 0, Tier::quota, window_);
     });
     const uint64_t stated = std::min(wanted, run.stated_headroom);
     const uint64_t common =
-        run.owner != nullptr ? std::min(wanted - stated, window_ + common_headroom(unreserved_)) : 0;
-    const uint64_t limit = std::min(std::max(run.stated_limit, own + common) + stated, run.room.now);
+        std::min(wanted - stated, std::max(window_ + kLeastHeadroom, common_headroom(unreserved_)));
+    const uint64_t limit = std::max(run.stated_limit, run.owner != nullptr ? own + common : 0) + stated;
     return {std::max(minus_or_zero(sum.floor, own), cost_of_dividing(run)),
-            minus_or_zero(std::min(std::max(sum.ceiling, own + stated), limit), own)};
+            minus_or_zero(std::min({std::max(sum.ceiling, own + stated), limit, run.room.now}), own)};
   }
 
   // It would be killed if it were told that none are coming. They are, if stalled members are writing back.
