@@ -566,12 +566,44 @@ TEST_F(LedgerTest, ARunsProcessesShareWhatItMayLock) {
   }
 }
 
+TEST_F(LedgerTest, LocksThatHaveFramesNeverOverfillTheCache) {
+  Reader& locker = start(open(spec("locker")), 2 * kFrames);
+  run_for(1s);
+  host::FrameAccount& account = locker.process.account();
+  ASSERT_TRUE(account.lock(7000));
+  for (const uint64_t stuck : {7000, 7001}) {
+    account.report({.held = locker.process.held(), .stuck = stuck, .locked = 7000});
+    EXPECT_EQ(account.overdraw(1000, host::Overdraft::for_pins), stuck > 7000);
+  }
+}
+
+TEST_F(LedgerTest, AChildThatHasYetToFaultKeepsWhatTheHeadroomHolds) {
+  const auto run = open(spec("service", 4000, 4000));
+  const Reader& owner = start(run, 4000);
+  run_for(1s);
+  Reader& child = start(run, 4000, owner.process.held());
+  child.stopped = true;
+  run_for(200ms);
+  EXPECT_EQ(child.process.account().target(), kWindow + kHeadroom);
+}
+
+TEST_F(LedgerTest, ASnapshotFetchesBlocksWhileItHasHeadroomToFill) {
+  const auto run = open(with_headroom(spec("service", 2000, 2000), 12000));
+  Reader& owner = start(run, 10000);
+  run_for(2s);
+  const Reader& child = readers_.emplace_back(run, owner.pages, owner.process.fork(*run, now_));
+  run_for(2s);
+  EXPECT_GT(child.process.held(), 9900);
+  EXPECT_LT(child.process.misses(), 4000);
+}
+
 TEST_F(LedgerTest, ALockStaysGrantedWhenTheQuotaFalls) {
   const auto run = open(spec("locker"));
   Reader& locker = start(run, 2 * kFrames);
   run_for(1s);
   ASSERT_TRUE(locker.process.account().lock(7000));
   ASSERT_TRUE(run->change(spec("locker", 0, 256), now_));
+  locker.process.account().give_back(locker.process.account().allowance() - 256);
   EXPECT_TRUE(locker.process.account().overdraw(7000, host::Overdraft::for_pins));
 }
 

@@ -98,6 +98,11 @@ std::unique_ptr<PagePolicy> Account::make_policy() {
 }
 
 void Account::update_member() {
+  const RunEntry& run = *member_.run;
+  has_headroom_to_fill_ = member_.is_copy() && run.stated_headroom != 0 && member_.demand <= member_.target &&
+                          sum_of(run.members, [&](const Member& one) {
+                            return run.is_relative(one) ? one.used() : 0;
+                          }) < run.stated_headroom;
   if (inherited_ > 0 && total_admitted_ == 0) return;  // Its partition is still entering those pages.
   member_.scanning = gauge_.behaviour() == Behaviour::scanning;
   // Pinned pages are queued again for each try at evicting them, which shows no use.

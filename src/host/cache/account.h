@@ -37,6 +37,7 @@ class Account final : public FrameAccount {
   [[nodiscard]] uint64_t target() const override { return member_.notice.target; }
   [[nodiscard]] uint64_t reserved() const override { return member_.notice.reserved; }
   [[nodiscard]] bool reservation_waits() const override { return member_.notice.gathering; }
+  [[nodiscard]] bool has_headroom_to_fill() const override { return has_headroom_to_fill_; }
   void ask(uint64_t frames) override;
   bool overdraw(uint64_t frames, Overdraft reach) override;
   void give_back(uint64_t frames) override;
@@ -88,6 +89,7 @@ class Account final : public FrameAccount {
   std::atomic<uint64_t> total_written_;
   std::atomic<uint64_t> total_misses_;
   std::atomic<Duration> total_stall_;
+  std::atomic<bool> has_headroom_to_fill_;
   Stalls taken_;
 };
 

@@ -11,6 +11,7 @@ using Finding = RunReader::Finding;
 constexpr int64_t kReaderReach = 8;  // Pages behind its last fault that a reader may still be using.
 // A batch is half a window, but more while the window grows. Past this, a batch can wait for the difference.
 constexpr uint64_t kGrowingWindow = 1024;
+constexpr uint32_t kFetchedTogether = 16;
 constexpr Duration kScarcityMemory = 1s;
 constexpr Duration kLongestTrialStart = 10s;  // A page that is taken later begins another trial.
 
@@ -44,6 +45,10 @@ void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant 
   } else if (absence == Absence::fresh && now >= frames_scarce_until_) {
     ahead.ranges.push_back(block_to_fill(page));
     ahead.for_write = write;
+  } else if (absence == Absence::remote && ahead.ranges.empty() && account_.has_headroom_to_fill()) {
+    // A snapshot reads everything, in no order.
+    ahead.ranges.push_back({page - page % kFetchedTogether, kFetchedTogether});
+    ahead.stored_only = true;
   }
   const uint64_t most_unread =
       std::min(streams_.most_unread() + runs_.most_unread(now), account_.target() * 2 / 3);
