@@ -71,6 +71,20 @@ TEST_F(RescueTest, OneOtherDonorTakesOneCopy) {
   EXPECT_EQ(read(rescues()[0].first, rescues()[0].second, 0).version, 9);
 }
 
+TEST_F(RescueTest, ClonesThatShareRoomAreRescuedIntoOneSlot) {
+  hold(0, {9});
+  for (CopyId clone = 2; clone <= 6; ++clone) {
+    ask(0, Kind::grant, 1, wire::Grant{clone * kExtent, wire::kFullCeiling},
+        wire::GrantItem{.copy = clone, .clone_of = 1, .sharing = wire::Sharing::share});
+  }
+  run_for(60s);
+  ASSERT_EQ(rescues().size(), 6);
+  for (const auto& [node, rescue] : rescues()) EXPECT_EQ(read(node, rescue, 0).version, 9);
+  uint32_t room = 0;
+  for (const auto& node : nodes) room += node->store->committed_extents();
+  EXPECT_EQ(room, 2);
+}
+
 TEST_F(RescueTest, AnOfferFromADonorThatIsToldLastDoesNotBringBackAForgottenHost) {
   hold(0, {9});
   hold(1, {9});

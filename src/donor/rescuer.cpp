@@ -207,7 +207,9 @@ std::optional<Address> Rescuer::seek_taker(const Holding& own, std::span<const H
   if (in_vain && none_to_fill) ++doubt.takers_tried;
   // In a large fleet, all that this donor has of one process goes to one taker.
   const bool scatters = peers_.size() < wire::kMostDonorsToScatterOver;
-  const uint64_t seed = (scatters ? own.ticket : own.ticket / wire::kTicketsOfProcess) + doubt.takers_tried;
+  uint64_t seed = scatters ? own.ticket : own.ticket / wire::kTicketsOfProcess;
+  if (store_.is_read_only({survey_->host.id, own.copy})) seed = own.digest;  // And so do clones.
+  seed += doubt.takers_tried;
   if (!none_to_fill) ++doubt.takers_tried;  // This one gets a single offer.
   return choose_taker(seed, others, served);
 }
@@ -235,11 +237,13 @@ std::optional<Address> Rescuer::choose_taker(uint64_t seed, std::span<const Hold
 
 void Rescuer::send_offer(const PlannedOffer& planned, Sender& sender) {
   writer_.clear().put(wire::Header{.kind = wire::Kind::offer}).put(survey_->host);
-  writer_.put(wire::Offer{.listens_at = address_,
-                          .copy = planned.own.copy,
-                          .ticket = planned.own.ticket,
-                          .wants_rescue = planned.wants_rescue ? 1U : 0U,
-                          .versions = store_.versions({survey_->host.id, planned.own.copy})});
+  writer_.put(wire::Offer{
+      .listens_at = address_,
+      .copy = planned.own.copy,
+      .ticket = planned.own.ticket,
+      .wants_rescue = planned.wants_rescue ? 1U : 0U,
+      .versions = store_.versions({survey_->host.id, planned.own.copy}),
+      .shared_digest = store_.is_read_only({survey_->host.id, planned.own.copy}) ? planned.own.digest : 0});
   sender.send(planned.to, Traffic::bulk, writer_.bytes(), {});
 }
 

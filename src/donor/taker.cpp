@@ -28,11 +28,27 @@ wire::Surveyed Taker::describe(const wire::Absentee& host, Instant now) const {
           .pages_pulled = syncer_.pages_pulled()};
 }
 
+bool Taker::add_rescue(const wire::Absentee& host, const wire::Offer& offer) {
+  const std::lock_guard lock(mutex_);
+  wire::CopyId clone_of = 0;
+  if (offer.shared_digest != 0) {
+    if (first_tickets_.size() > store_.capacity_extents()) first_tickets_.clear();
+    uint64_t& first = first_tickets_[{host.id, offer.shared_digest}];
+    for (const wire::Holding& held : store_.holdings_with(host.id, {&first, 1})) {
+      if (syncer_.is_filling({host.id, held.copy})) return false;
+      if (wire::is_rescue(held.copy) && held.digest == offer.shared_digest) clone_of = held.copy;
+    }
+    if (clone_of == 0) first = offer.ticket;
+  }
+  store_.add_rescue(host, offer.ticket, clone_of);
+  return true;
+}
+
 wire::OfferAnswer Taker::take(const wire::Absentee& host, const wire::Offer& offer, Address source,
                               Instant now) {
   wire::OfferAnswer answer{.owner = host.id, .copy = offer.copy};
   const bool welcome = !wire::looks_after(progress_.state_of(host.id, now), offer.ticket);
-  if (welcome && offer.wants_rescue != 0 && room() != 0) store_.add_rescue(host, offer.ticket);
+  if (welcome && offer.wants_rescue != 0 && room() != 0 && !add_rescue(host, offer)) answer.pulling = 1;
 
   wire::Sync sync{.ticket = offer.ticket, .rank = wire::SyncRank::rescue};
   sync.sources[0] = {.address = source, .copy = offer.copy};

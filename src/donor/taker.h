@@ -2,6 +2,9 @@
 // Safe for any thread.
 #pragma once
 
+#include <map>
+#include <mutex>
+
 #include "donor/host_progress.h"
 #include "donor/syncer.h"
 
@@ -21,11 +24,15 @@ class Taker {
 
  private:
   [[nodiscard]] uint32_t room() const;
+  // False if it has to wait for the rescue of a clone, which it is to share.
+  bool add_rescue(const wire::Absentee& host, const wire::Offer& offer);
 
   const Name failure_domain_;
   Store& store_;
   const HostProgress& progress_;
   Syncer& syncer_;
+  std::mutex mutex_;
+  std::map<std::pair<CallerId, uint64_t>, uint64_t> first_tickets_;  // Of read-only copies, by their digest.
 };
 
 }  // namespace farfence::donor

@@ -39,6 +39,7 @@ struct Offer {
   uint64_t ticket = 0;
   uint64_t wants_rescue = 0;  // Otherwise they are only for the copies that the other has.
   std::array<Version, kExtentPages> versions{};
+  uint64_t shared_digest = 0;  // The copy's, if it is read-only.
 };
 
 struct OfferAnswer {

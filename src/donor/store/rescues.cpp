@@ -13,10 +13,10 @@ wire::CopyId rescue_id(uint64_t salt, uint64_t ticket) {
 
 }  // namespace
 
-void Store::add_rescue(const wire::Absentee& host, uint64_t ticket) {
+void Store::add_rescue(const wire::Absentee& host, uint64_t ticket, wire::CopyId clone_of) {
   const auto held = holdings_with(host.id, {&ticket, 1});
   if (!held.empty() && wire::is_rescue(held.back().copy)) return;
-  wire::GrantItem item;
+  wire::GrantItem item{.clone_of = clone_of, .sharing = wire::Sharing::share};
   {
     const std::lock_guard lock(catalog_mutex_);
     const auto* known = catalog_.find(host.id);

@@ -293,11 +293,14 @@ std::optional<Store::Clone> Store::first_clone(const CallerId& owner, std::span<
   return std::nullopt;
 }
 
+bool Store::is_read_only(const CopyKey& key) const {
+  const std::shared_lock lock(catalog_mutex_);
+  const auto* copy = catalog_.find(key);
+  return copy != nullptr && copy->read_only;
+}
+
 bool Store::make_writable(const CopyKey& key) {
-  {
-    const std::shared_lock lock(catalog_mutex_);
-    if (const auto* copy = catalog_.find(key); copy == nullptr || !copy->read_only) return true;
-  }
+  if (!is_read_only(key)) return true;
   const std::lock_guard lock(catalog_mutex_);
   return part(key, capacity_extents()) != Status::no_room;
 }

@@ -72,8 +72,9 @@ class Store {
   void free(const CopyKey& key);
   [[nodiscard]] uint32_t count_copies(const CallerId& owner) const;
 
-  // Adds an empty one, unless a rescue has that ticket, or there is no room.
-  void add_rescue(const wire::Absentee& host, uint64_t ticket);
+  // Adds an empty one, unless a rescue has that ticket, or there is no room. With `clone_of` it shares that
+  // copy.
+  void add_rescue(const wire::Absentee& host, uint64_t ticket, wire::CopyId clone_of = 0);
   // Call it after listing, and before the owner can have the list.
   void note_rescues_listed(const CallerId& owner);
   // False if it is not one, or its owner may have heard of it.
@@ -95,6 +96,7 @@ class Store {
   // Writing to a clone separates it first, which takes a millisecond or two.
   [[nodiscard]] std::optional<Clone> first_clone(const CallerId& owner,
                                                  std::span<const wire::PageItem> items) const;
+  [[nodiscard]] bool is_read_only(const CopyKey& key) const;
   // These two may take the room that is kept for repair. False if the copy is read-only, and there is none.
   bool make_writable(const CopyKey& key);
   bool separate(const CopyKey& key);

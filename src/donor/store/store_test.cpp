@@ -42,8 +42,9 @@ struct Rig {
     for (int idle = 0; idle < 2;) idle = store->tend_memory() ? 0 : idle + 1;
   }
 
-  Status grant(CopyId copy, CopyId clone_of = 0, uint32_t ceiling = wire::kFullCeiling) const {
-    wire::GrantItem item{.copy = copy, .clone_of = clone_of};
+  Status grant(CopyId copy, CopyId clone_of = 0, uint32_t ceiling = wire::kFullCeiling,
+               wire::Sharing sharing = {}) const {
+    wire::GrantItem item{.copy = copy, .clone_of = clone_of, .sharing = sharing};
     store->grant(kHost, {.ticket = 7, .ceiling_millionths = ceiling, .knows_of_drain = 1}, {&item, 1});
     return item.status;
   }
@@ -232,6 +233,61 @@ TEST_F(StoreTest, DamageThatNoAuditCanHaveMissedCallsForNoOther) {
   EXPECT_EQ(rig.store->lacking({kHost, 1}, wanted), PageSet(1));
   EXPECT_EQ(rig.store->damaged_pages(), 1);
   EXPECT_EQ(rig.store->generation(kHost), generation);
+}
+
+class SharedRoom : public StoreTest {
+ protected:
+  static constexpr CopyId kRelatives = 40;
+
+  // Their body lies in the last slot.
+  SharedRoom() {
+    for (CopyId copy = kCapacity; copy != 0; --copy) {
+      rig.grant(copy);
+      rig.write(copy, 0, 5);
+    }
+    for (CopyId copy = 2; copy <= kCapacity; ++copy) rig.store->free({kHost, copy});
+    for (CopyId copy = 2; copy <= kRelatives; ++copy) EXPECT_EQ(share(copy), Status::ok);
+  }
+
+  Status share(CopyId clone) { return rig.grant(clone, 1, 0, wire::Sharing::share); }
+  Status part(CopyId copy, uint32_t ceiling) {
+    return rig.grant(copy, kRelatives, ceiling, wire::Sharing::part);
+  }
+  void fill_up() {
+    for (CopyId copy = 1000; rig.grant(copy) == Status::ok; ++copy) continue;
+  }
+};
+
+TEST_F(SharedRoom, LastsThroughShrinkingAndARestart) {
+  ASSERT_TRUE(rig.store->resize(4));
+  rig.settle();
+  rig.restart();
+  EXPECT_EQ(std::tuple(view.slots(), rig.store->committed_extents()), std::tuple(4, 1));
+  for (CopyId copy = 1; copy <= kRelatives; ++copy) EXPECT_EQ(rig.read(copy, 0), 5);
+}
+
+TEST_F(SharedRoom, IsLeftToTheLastWhoParts) {
+  EXPECT_EQ(part(2, 0), Status::no_room);
+  EXPECT_EQ(part(2, wire::kFullCeiling), Status::ok);
+  for (CopyId copy = 3; copy <= kRelatives; ++copy) rig.store->free({kHost, copy});
+  EXPECT_EQ(part(1, 0), Status::ok);
+  EXPECT_EQ(rig.store->committed_extents(), 2);
+  EXPECT_EQ(share(3), Status::no_such_copy);  // A late request.
+}
+
+TEST_F(SharedRoom, TakesNoWriteInAFullStore) {
+  fill_up();
+  EXPECT_EQ(rig.write(2, 0, 6), Status::no_room);
+  rig.store->free({kHost, 1000});
+  EXPECT_EQ(rig.write(2, 0, 6), Status::ok);
+  EXPECT_EQ(std::tuple(rig.read(1, 0), rig.read(2, 0)), std::tuple(5, 6));
+}
+
+TEST_F(SharedRoom, LeavesRecordsForAllFreeRoom) {
+  for (CopyId clone = kRelatives + 1; share(clone) == Status::ok; ++clone) continue;
+  fill_up();
+  EXPECT_EQ(rig.store->committed_extents(), kCapacity);
+  EXPECT_EQ(rig.store->count_copies(kHost), kCapacity * layout::kSlotRecords);
 }
 
 TEST_F(StoreTest, ClonesShareMemoryUntilWritten) {

@@ -141,7 +141,9 @@ class Store {
   // No upkeep, no restart and no absent host are modelled.
   static bool make_writable(const CopyKey& /*key*/) { return true; }
   static bool forget_foreign_pages(const CallerId& /*owner*/, const wire::Sync& /*sync*/) { return true; }
-  static void add_rescue(const wire::Absentee& /*host*/, uint64_t /*ticket*/) {}
+  static void add_rescue(const wire::Absentee& /*host*/, uint64_t /*ticket*/, wire::CopyId /*clone_of*/ = 0) {
+  }
+  static bool is_read_only(const CopyKey& /*key*/) { return false; }
   static void note_rescues_listed(const CallerId& /*owner*/) {}
   static bool free_unlisted_rescue(const CopyKey& /*key*/) { return false; }
   static uint64_t rescues_entered(const CallerId& /*owner*/) { return 0; }
