@@ -11,6 +11,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [held-pages](held-pages.md) | Pages that the kernel holds without a pin are found by trying to migrate them |
 | [uncounted-moves](uncounted-moves.md) | The kernel's count of moved pages is not trusted |
 | [resumed-forks](resumed-forks.md) | A child outlives its snapshot, because its parent stands still |
+| [commit-on-touch](commit-on-touch.md) | Room is taken at the first write, and relatives share it until they differ |
 | [holds](holds.md) | A memory call holds other threads' faults, so it is one step |
 | [memory-tie](memory-tie.md) | Every address space holds its own userfaultfd |
 | [restart](restart.md) | The host daemon survives its own death by storing almost nothing |

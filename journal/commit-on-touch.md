@@ -1,0 +1,60 @@
+# Room for what is written
+
+## The problem
+
+The fleet backs 2.8 GiB for each process, and room was taken for every mapped byte. On ten cores, `import pandas` wrote 38 MiB and committed 1.3 GiB. With an array of 512 MiB and eight idle workers it committed 16 GiB. Kuzu maps 8 TiB, and did not start.
+
+## What was built, and what each part gains
+
+From `tests/programs/real/commitment.py`, once each, on ten AMD cores. Figures are MiB of one copy. The target was 1.3 times what is written, plus 128 MiB for each process. The floor is what is written, rounded up to extents.
+
+| Program | Written | `map` | `touch` | Target |
+|---|--:|--:|--:|--:|
+| `import pandas` | 38 | 1,324 | 44 | 177 |
+| A sleeping JVM | 22 | 2,296 | 144 | 157 |
+| The pool, with 256 MiB of cache | 525 | 16,320 | 940 | 1,835 |
+| The pool, with 2 GiB of cache | 529 | 16,320 | 1,224 | 1,840 |
+
+With about 32 cores the JVM took 180 MiB, and missed its target of 162. Its excess is all rounding: it writes a little in many extents.
+
+By arithmetic, first writes alone would leave the pool at nine times 550 MiB. Sharing brings that down only as far as the pages are clean, which with the larger cache none are. Writing them back before the second fork does the rest. These steps were not measured apart.
+
+Filling 1 GiB with `memset`, in MiB/s, five times alternately, over the simulated link:
+
+| | `map` | `touch` |
+|---|--:|--:|
+| Batch | 2,598-3,116 | 2,917-3,218 |
+| Latency class | 2,972-3,613 | 2,951-3,410 |
+| With a limit of 256 MiB | 1,471-1,584 | 1,413-1,584 |
+
+Kuzu 0.11.3, from Node and with its own defaults, loaded 150,000 edges and gave the native answer to a join. With 256 MiB of cache it wrote 970 MiB, committed 1,228 and read 167,000 pages back.
+
+## Choices
+
+**A mapping makes no call.** The process sets a bit for each extent. Reads of such extents get write-protected zeros, so a program that reads a large `calloc` takes no room. A stale fault could then poison a page just as it came into use, which the simulator found. The daemon now marks the page and looks again.
+
+**The failure is a signal from the evictor.** Poison gives a truer `SIGBUS`, and `EFAULT` in a system call. But it needs an absent page and stops reads too, so a refused write to a shared page would hide what the page holds. A signal cannot interrupt the kernel's own copy, hence the kill at the second refusal.
+
+**A capacity refusal waits longer while a donor is away.** The ceiling falls with a donor, so a restart of 15 s would otherwise kill programs after 5.
+
+**Sharing lives in the donor's count.** Three other designs were weighed, and not built:
+
+| Design | Why not |
+|---|---|
+| A frozen base that the host owns, and children read through | Repair would keep it shared for free. But every read, refusal and loss would cross two partitions |
+| Clones that repair may separate, with room kept for that | With three donors each clone still costs half a copy |
+| The parent stays writable, and all children share one more slot | The first fork still doubles the room |
+
+So relatives keep copies of their own, and only the count changes. What they tell each other for repair can waste room, but not a page: a clone is synced like any new copy. A write that reaches a read-only copy anyway takes the room that is kept for repair.
+The simulator showed one way to get there: a copy whose donor was away at the parting came back, and its writable replacement was freed. Syncs and audits now give such a copy its room.
+
+A store needed more records than bodies. It has sixteen for each, and reads only as many as were ever used, or one for each body.
+
+**The parent keeps its grants** by having the children killed. A snapshot is worth less than its service.
+
+**Only a second child makes the parent write back first.** A lone child usually calls `exec`, and writing back means evicting. A service never does, so a snapshot of one whose pages are all dirty still doubles its room.
+
+## Left
+
+- A huge mapping is far only for its first 128 GiB. Programs known to make one fill it from the bottom. Scattered use needs either a table between addresses and extents, in every place that converts them, or page numbers wider than the queues and hints have.
+- Shared clones count once in the sum of hosts' extents, so a repair that fails to share them uses room that nobody has kept. A relative waits 10 s for another's repair, and then makes its own.
