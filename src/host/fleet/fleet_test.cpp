@@ -475,7 +475,7 @@ TEST_F(FleetTest, ANameThatADonorUsesAlreadyIsNeitherFreedNorGivenAgain) {
   for (const FakeDonor& donor : donors_) EXPECT_EQ(donor.frees, 0);
 
   const wire::CopyId next = record_.as<HostRecord>()->last_copy + 1;
-  fleet_.copies.restore({.id = next, .donor = 0});
+  fleet_.copies.restore({{CopyRef{.id = next, .donor = 0}}});
   EXPECT_NE(wire::CopyId{fleet_.copies.add_on(0).id}, next);
 }
 

@@ -11,11 +11,17 @@ CopyRef HostCopies::add_on(DonorIndex donor, bool takes_room) {
   return copy;
 }
 
-void HostCopies::restore(CopyRef copy) {
-  const std::lock_guard lock(state_.mutex);
-  registers_[copy.donor].add(copy.id);
-  if (state_.view[copy.donor].generation == 0)
-    ++state_.view[copy.donor].committed_extents;  // Or it has counted the copy.
+// Many threads do this at once, while processes that are served already need the lock too.
+void HostCopies::restore(std::span<const CopyRef> copies) {
+  constexpr size_t kCopiesPerHold = 1024;
+  for (size_t first = 0; first < copies.size(); first += kCopiesPerHold) {
+    const std::lock_guard lock(state_.mutex);
+    for (const CopyRef copy : copies.subspan(first, std::min(kCopiesPerHold, copies.size() - first))) {
+      registers_[copy.donor].add(copy.id);
+      if (state_.view[copy.donor].generation == 0)
+        ++state_.view[copy.donor].committed_extents;  // Or it has counted the copy.
+    }
+  }
 }
 
 CopyRef HostCopies::register_copy(DonorIndex donor) {

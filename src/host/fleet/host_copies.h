@@ -23,7 +23,7 @@ class HostCopies {
 
   // A new copy is this host's until it is released, even if its grant is never asked for.
   CopyRef add_on(DonorIndex donor, bool takes_room = true);
-  void restore(CopyRef copy);
+  void restore(std::span<const CopyRef> copies);
   // For a copy that nothing rests on.
   void release(CopyRef copy);
   // For any other. It is freed only on fresh word of both keepers, and otherwise comes back as a stray.

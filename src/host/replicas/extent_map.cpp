@@ -35,6 +35,7 @@ Copies all_but(Copies copies, wire::CopyId id) {
 
 ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), fleet_(fleet) {
   refresh();
+  std::vector<CopyRef> restored;
   for (Extent extent = 0; extent < kArenaExtents; ++extent) {
     if (!record.groups_used[extent / kGroupExtents]) {
       extent += kGroupExtents - 1;
@@ -58,10 +59,11 @@ ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), f
       }
       states()[extent].copies[slot] = {
           .ref = copy, .granted = true, .complete = false, .doubted = stored.written, .all_unread = true};
-      fleet.copies.restore(copy);
+      restored.push_back(copy);
     }
     note_change(extent);
   }
+  fleet.copies.restore(restored);
   groups_.restore(open_);
   if (!open_.empty()) fleet.copies.enrol(first_ticket());
 }
