@@ -1,6 +1,25 @@
 #include "host/paging/parents_copies.h"
 
 namespace farfence::host {
+namespace {
+
+// Otherwise a parent that had only started a helper would fault once for each of its dirty pages.
+void lift_guards_around(Context& context, Page written) {
+  constexpr uint32_t kBlock = 128;
+  InheritedPages& inherited = context.table.inherited;
+  std::vector<ResidentRun> runs;
+  const PageRange block{written - written % kBlock, kBlock};
+  for (Page page = block.first; page < block.end(); ++page) {
+    if (inherited.is_guarded(page) && is_mapped_dirty(context.table.state(page)))
+      append_resident(runs, page, /*dirty=*/true);
+  }
+  for (const ResidentRun& run : runs) {
+    if (!context.space.unprotect(run.pages)) continue;
+    for (Page page = run.pages.first; page < run.pages.end(); ++page) inherited.on_write(page);
+  }
+}
+
+}  // namespace
 
 void ration_copies(Context& context) {
   PageTable& table = context.table;
@@ -23,10 +42,15 @@ void ration_copies(Context& context) {
   guard();
 }
 
-bool parent_may_copy(Context& context, Instant now) {
+bool parent_may_copy(Context& context, Page page, Instant now) {
   // A write goes ahead after this long, since whatever keeps the child's pages may be waiting for the writer.
   constexpr Duration kLongestWait = 500ms;
-  if (!context.rations_copies || context.fork != ForkStage::none) return true;
+  if (context.fork != ForkStage::none) return true;
+  if (!context.rations_copies) {
+    if (context.channel.guarded_as_parent && !context.table.inherited.is_counting())
+      lift_guards_around(context, page);
+    return true;
+  }
   const Copying answer = context.frames.ask_to_copy();
   context.rations_copies.set(answer != Copying::has_no_child);
   context.copy_waits_since = std::min(context.copy_waits_since, now);

@@ -11,6 +11,6 @@ namespace farfence::host {
 void ration_copies(Context& context);
 
 // For a write to a protected page, under the lock.
-[[nodiscard]] bool parent_may_copy(Context& context, Instant now);
+[[nodiscard]] bool parent_may_copy(Context& context, Page page, Instant now);
 
 }  // namespace farfence::host

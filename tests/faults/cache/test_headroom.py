@@ -22,8 +22,8 @@ def test_a_restart_takes_none_of_a_rationed_parents_dirty_pages_for_clean(make_c
     """They are write-protected, as clean ones are, and the donors have never had them."""
     cgroup, rig = make_cgroup(80), make_rig(cache="256M")
     graph = Tenant(rig, "service", "fill 44", "fork-sleeper 0", "reap", cgroup=cgroup, reserve="48M")
-    graph.do("scatter 100")
-    wait_until(lambda: rig.partitions()[0]["write_protect_faults"] >= 100, what="its writes to be counted")
+    graph.do("scatter 400")  # In 50 blocks, each of which loses its protection.
+    wait_until(lambda: rig.partitions()[0]["write_protect_faults"] >= 50, what="its writes to be counted")
     restart_host(rig)
     rig.cli("set", "service", "--reserve", "0", "--limit", "4M")
     wait_until(lambda: graph.mib() < 4)

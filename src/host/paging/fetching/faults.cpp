@@ -239,7 +239,7 @@ bool Faults::serve_mapped(const Fault& fault, PageState state, Instant now) {
   const bool could_make_room =
       context_.fork == ForkStage::none && (!eviction_.is_stuck(now) || eviction_.short_of_replicas());
   if (could_make_room && !inherited.may_copy(page, context_.frames, now)) return false;
-  if (!parent_may_copy(context_, now)) return false;
+  if (!parent_may_copy(context_, page, now)) return false;
   if (is_mapped_dirty(state)) {
     if (!context_.space.unprotect({page, 1})) return false;
     inherited.on_write(page);
