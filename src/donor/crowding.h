@@ -18,6 +18,14 @@ class Crowding {
  public:
   [[nodiscard]] bool at(Instant now) const { return now < until_.load(std::memory_order_relaxed); }
 
+  void note_service(Instant now) {
+    constexpr Duration kLasts = 20ms;
+    if (!has_services(now + kLasts / 2)) services_until_ = now + kLasts;
+  }
+  [[nodiscard]] bool has_services(Instant now) const {
+    return now < services_until_.load(std::memory_order_relaxed);
+  }
+
   // Such a thread makes one, and calls `look` as it works.
   class Watch {
    public:
@@ -48,6 +56,7 @@ class Crowding {
 
  private:
   std::atomic<Instant> until_{};
+  std::atomic<Instant> services_until_{};
 };
 
 }  // namespace farfence::donor

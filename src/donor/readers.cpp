@@ -72,7 +72,7 @@ uint32_t Readers::most_threads(Traffic traffic) {
   return std::max(traffic == Traffic::urgent ? cores * 3 / 4 : cores * 3 / 8, 1U);
 }
 
-Readers::Readers(const Options& options, net::Listener& listener, const Crowding& crowding,
+Readers::Readers(const Options& options, net::Listener& listener, Crowding& crowding,
                  const Event& count_changed, Serve serve)
     : options_(options),
       listener_(listener),
@@ -110,6 +110,17 @@ bool Readers::may_spin(size_t index, Instant now) const {
   return (index == 0 && options_.traffic == Traffic::urgent) || (index < sharing_ && !crowding_.at(now));
 }
 
+// Services also wait for the bulk threads, which a batch reader that spins can keep from a core.
+Duration Readers::spin_after(const net::Request& read, Instant now) {
+  constexpr Duration kSpinBesideServices = 30us;
+  if (options_.traffic == Traffic::urgent) {
+    crowding_.note_service(now);
+  } else if (crowding_.has_services(now)) {
+    return std::min(kSpinBesideServices, options_.spin);
+  }
+  return holds_up_scan(read.message) ? std::min(kSpinForScan, options_.spin) : options_.spin;
+}
+
 void Readers::work(size_t index) {
   begin_thread(options_.thread_name);
   set_precedence(options_.precedence);
@@ -127,8 +138,7 @@ void Readers::work(size_t index) {
     const Instant now = clock_now();
     if (request) {
       if (serve_(*port, *request, options_.traffic, now) == wire::Kind::read) {
-        const bool for_scan = holds_up_scan(request->message);
-        spinner.spin_for(for_scan ? std::min(kSpinForScan, options_.spin) : options_.spin, now);
+        spinner.spin_for(spin_after(*request, now), now);
         if (index == 0) latest.remember(*request);
       }
     } else if (!may_spin(index, now) || !spinner.spin_once()) {

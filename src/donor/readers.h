@@ -33,8 +33,8 @@ class Readers {
   static uint32_t most_threads(Traffic traffic);
 
   // Starts the first thread. That sets `count_changed` when `follow_load` should be called.
-  Readers(const Options& options, net::Listener& listener, const Crowding& crowding,
-          const Event& count_changed, Serve serve);
+  Readers(const Options& options, net::Listener& listener, Crowding& crowding, const Event& count_changed,
+          Serve serve);
   ~Readers();
 
   // For one thread. It takes too long for a reader.
@@ -43,11 +43,12 @@ class Readers {
  private:
   void start_thread();
   [[nodiscard]] bool may_spin(size_t index, Instant now) const;
+  Duration spin_after(const net::Request& read, Instant now);
   void work(size_t index);
 
   const Options options_;
   net::Listener& listener_;
-  const Crowding& crowding_;
+  Crowding& crowding_;
   const Event& count_changed_;
   const Serve serve_;
   std::atomic<size_t> wanted_ = 1;

@@ -75,7 +75,7 @@ TEST(Readers, AQuietHostDoesNotWaitBehindAFlood) {
 
   std::atomic<uint64_t> served = 0;
   std::atomic<uint64_t> quiet_hosts_place = 0;
-  const Crowding crowding;
+  Crowding crowding;
   const Event count_changed;
   const Readers readers({Traffic::urgent, "reader", Precedence::ordinary, 1}, *listener, crowding,
                         count_changed,
