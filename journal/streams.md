@@ -62,7 +62,25 @@ We first let a flow stream once it had 375 pages queued. But a scan's window shr
 So about half is not the link's. We suspect the shared caches, and vCPUs that share a core.
 
 **Look-up jobs** are bound by their workers. Three made 66-84 thousand misses a second, four 78-98 and five 100-102, against 0.5.0's 87-98. The services' p99 was 73-77, 70-78 and 79-85 µs, so they now get four.
-One run in which the guest lacked its CPUs is left out. If donors' batch readers spun for 30 µs instead of 10 ms, four donors saved 0.7 cores between them. That was not kept, since a lone batch run would then wake a donor at each miss.
+One run in which the guest lacked its CPUs is left out. Beside services, donors' batch readers now spin for 30 µs instead of 10 ms. By itself that took four donors from 7.2-7.7 cores to 6.7, at the same rate of misses. A batch run that seldom misses then has to wake a donor's thread.
+
+### All together
+
+Three alternate runs of 2 s on a quiet guest, 0.5.0's miss path → now, before that last change. This includes other work on eviction and placement. Services have 48 MiB in the first three rows, and 24 in the rest.
+
+| Beside 36 services | Access p99, µs | Query p99, ms | Neighbours' work | Host's cores | Donors' |
+|---|--:|--:|--:|--:|--:|
+| Nothing | 50-62 → 40-53 | 0.50-0.66 → 0.42-0.60 | | 2.6-3.0 → 2.6-2.8 | 4.2 → 4.2 |
+| Twelve scans | 71-88 → 63-78 | 0.81-1.10 → 0.68-0.92 | 1.46-1.66 → 1.42-1.57 GiB/s | 7.9-8.7 → 6.1-6.4 | 6.7-6.8 → 7.1-7.2 |
+| That, as a donor dies | 71-85 → 64-78 | 0.93-1.16 → 0.73-0.95 | 1.42-1.62 → 1.41-1.54 | 7.9-8.5 → 6.2-6.4 | 6.2-6.4 → 6.5-6.6 |
+| Scans, with two classes | 61-71 | 0.80-0.90 | 1.78-2.00 | 6.6-7.0 | 6.0 |
+| Look-ups | 164-201 → 70-74 | 1.54-2.79 → 0.73-0.87 | 72-104 → 83-99 thousand misses | 9.1-10.1 → 9.9-10.2 | 5.0-5.2 → 6.9-7.0 |
+| Four DuckDB joins | 70-79 → 67-68 | 0.87-0.98 → **1.25-1.49** | 5-7 → 4.5-5 joins a second | 7.6-8.6 → 6.4-6.7 | 5.1-5.2 → 7.2-7.3 |
+
+The scans were 4% slower here, and 2% faster in the table above. With two classes, five workers had given them 2.4-2.5 GiB/s. In the death the query p99 was 1.03-1.07 times the steady one, its worst second 1.1-1.4 times, and the longest query 5-7 ms.
+**The longer query p99 beside joins was not traced.** In two runs each on 20 cores, neither single messages with five workers nor the shorter spin changed it. Both gave 5.5-6.5 joins a second against 4-5.
+
+In `stalls.py two_deaths`, a service that writes flat out beside a rewriting scan stalled for 44-50 ms at the first death and 50-52 at the second, in two runs on ten cores.
 
 ## Alone
 
