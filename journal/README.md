@@ -56,6 +56,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [miss-curves](miss-curves.md) | Where miss curves come from |
 | [controller](controller.md) | Floors first, then weighted slowdown, with smoothing and hysteresis |
 | [benefit](benefit.md) | A job takes a service's frames only for a measured gain |
+| [waits](waits.md) | Where a miss's time goes, and who is to blame |
 | [explain](explain.md) | What `explain` shows at the quota |
 | [owners](owners.md) | One process owns a run's reservation |
 | [shrinking](shrinking.md) | How neighbours hand frames to a new reservation |

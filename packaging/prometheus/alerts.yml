@@ -25,6 +25,15 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A donor is slow, firewalled or out of memory"}
 
+      # Services stay fast: over one miss in a hundred takes 3 ms.
+      - alert: FarfenceServiceStalls
+        expr: >
+          histogram_quantile(0.99, rate(farfence_partition_miss_seconds_bucket[5m])) > 0.003
+          and rate(farfence_partition_misses_total[5m]) > 10 and farfence_partition_service_processes
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.partition }} on {{ $labels.host }} has slow misses; see `farfence explain`"}
+
       # A reservation is kept.
       - alert: FarfenceReservationUnmet
         expr: >

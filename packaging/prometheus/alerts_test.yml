@@ -24,6 +24,26 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertstate="firing",alertname="FarfenceChecksSlow"})', eval_time: 31m, exp_samples: [{labels: '{}', value: 1}]}
 
+  - name: only a service's slow misses are reported
+    interval: 1m
+    input_series:
+      - {series: 'farfence_partition_miss_seconds_bucket{partition="slow",le="0.001"}', values: 0+5000x10}
+      - {series: 'farfence_partition_miss_seconds_bucket{partition="slow",le="0.1"}', values: 0+6000x10}
+      - {series: 'farfence_partition_miss_seconds_bucket{partition="slow",le="+Inf"}', values: 0+6000x10}
+      - {series: 'farfence_partition_misses_total{partition="slow"}', values: 0+6000x10}
+      - {series: 'farfence_partition_service_processes{partition="slow"}', values: 1+0x10}
+      - {series: 'farfence_partition_miss_seconds_bucket{partition="quick",le="0.001"}', values: 0+5990x10}
+      - {series: 'farfence_partition_miss_seconds_bucket{partition="quick",le="0.1"}', values: 0+6000x10}
+      - {series: 'farfence_partition_miss_seconds_bucket{partition="quick",le="+Inf"}', values: 0+6000x10}
+      - {series: 'farfence_partition_misses_total{partition="quick"}', values: 0+6000x10}
+      - {series: 'farfence_partition_service_processes{partition="quick"}', values: 1+0x10}
+      - {series: 'farfence_partition_miss_seconds_bucket{partition="scan",le="0.001"}', values: 0+5000x10}
+      - {series: 'farfence_partition_miss_seconds_bucket{partition="scan",le="0.1"}', values: 0+6000x10}
+      - {series: 'farfence_partition_miss_seconds_bucket{partition="scan",le="+Inf"}', values: 0+6000x10}
+      - {series: 'farfence_partition_misses_total{partition="scan"}', values: 0+6000x10}
+    promql_expr_test:
+      - {expr: 'count by (partition) (ALERTS{alertstate="firing",alertname="FarfenceServiceStalls"})', eval_time: 10m, exp_samples: [{labels: '{partition="slow"}', value: 1}]}
+
   - name: every other rule fires
     interval: 1m
     input_series:

@@ -36,6 +36,7 @@ add_executable(farfence_cli
   commands/doctor.cpp
   commands/explain_set.cpp
   commands/explain_sizes.cpp
+  commands/explain_waits.cpp
   commands/key.cpp
   commands/maintenance.cpp
   commands/metrics.cpp

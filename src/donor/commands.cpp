@@ -57,6 +57,8 @@ Json status(const Donor& donor, Instant now) {
           {"members_error", donor.config().members->trouble()},
           {"refused_hosts", std::move(refused)},
           {"syncs_pending", report.syncs_pending},
+          {"saturated_seconds",
+           {{"urgent", donor.services_readers.seconds()}, {"urgent-batch", donor.batch_readers.seconds()}}},
           {"counters",
            {{"pages_read", report.pages_read},
             {"pages_written", report.pages_written},

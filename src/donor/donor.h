@@ -6,6 +6,7 @@
 #include "donor/frees.h"
 #include "donor/refused_hosts.h"
 #include "donor/rescuer.h"
+#include "donor/saturation.h"
 #include "donor/sightings.h"
 
 namespace farfence::donor {
@@ -83,6 +84,10 @@ class Donor {
   }
   void add_seed(Address address) { directory_.add_seed(address); }
   bool forget_donor(Address address) { return directory_.forget(address); }
+
+  // For status.
+  Saturation services_readers;
+  Saturation batch_readers;
 
  private:
   class Exchange;

@@ -73,11 +73,12 @@ uint32_t Readers::most_threads(Traffic traffic) {
 }
 
 Readers::Readers(const Options& options, net::Listener& listener, Crowding& crowding,
-                 const Event& count_changed, Serve serve)
+                 const Event& count_changed, Saturation& saturation, Serve serve)
     : options_(options),
       listener_(listener),
       crowding_(crowding),
       count_changed_(count_changed),
+      saturation_(saturation),
       serve_(std::move(serve)) {
   start_thread();
 }
@@ -127,6 +128,7 @@ void Readers::work(size_t index) {
   const auto port = listener_.open_port_at(options_.traffic, index);
   Intake intake(*port);
   ThreadCount count(listener_.sockets(options_.traffic), options_.most_busy);
+  Saturation::Tally tally(saturation_, listener_.sockets(options_.traffic));
   Spinner spinner;
   LatestRead latest;
   for (Instant began = clock_now(); !stopping_;) {
@@ -149,6 +151,7 @@ void Readers::work(size_t index) {
     }
     const Instant ended = clock_now();
     if (request) count.add_request(ended - began, sharing_);
+    if (request) tally.add(ended - began);
     began = ended;
   }
 }

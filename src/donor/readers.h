@@ -9,6 +9,7 @@
 #include "base/scheduling.h"
 #include "donor/crowding.h"
 #include "donor/event.h"
+#include "donor/saturation.h"
 #include "net/listener.h"
 
 namespace farfence::donor {
@@ -34,7 +35,7 @@ class Readers {
 
   // Starts the first thread. That sets `count_changed` when `follow_load` should be called.
   Readers(const Options& options, net::Listener& listener, Crowding& crowding, const Event& count_changed,
-          Serve serve);
+          Saturation& saturation, Serve serve);
   ~Readers();
 
   // For one thread. It takes too long for a reader.
@@ -50,6 +51,7 @@ class Readers {
   net::Listener& listener_;
   Crowding& crowding_;
   const Event& count_changed_;
+  Saturation& saturation_;
   const Serve serve_;
   std::atomic<size_t> wanted_ = 1;
   std::atomic<size_t> sharing_ = 1;

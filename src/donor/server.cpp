@@ -39,9 +39,9 @@ Server::Server(Donor& donor, net::Listener& listener, bool polls, const net::Clu
               [this](net::ListenerPort& port, const net::Request& write) {
                 dispatch(port, write, Traffic::bulk, clock_now());
               }),
-      urgent_(for_services(polls), listener, crowding_, readers_changed_,
+      urgent_(for_services(polls), listener, crowding_, readers_changed_, donor.services_readers,
               std::bind_front(&Server::dispatch, this)),
-      batch_(for_batch_runs(polls), listener, crowding_, readers_changed_,
+      batch_(for_batch_runs(polls), listener, crowding_, readers_changed_, donor.batch_readers,
              std::bind_front(&Server::dispatch, this)),
       control_([this] { serve_control(); }) {
   summon(0);

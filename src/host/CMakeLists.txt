@@ -103,6 +103,8 @@ add_library(farfence_host STATIC
   daemon/processes/unserved_arenas.cpp
   daemon/processes/tender.cpp
   daemon/refusal_log.cpp
+  daemon/stalls/core_waits.cpp
+  daemon/stalls/stall_watch.cpp
   state/living_programs.cpp
   state/run_file.cpp
   state/state_dir.cpp
@@ -112,4 +114,5 @@ farfence_unit_test(refusal_log_test SOURCES daemon/refusal_log_test.cpp LIBRARIE
 farfence_unit_test(ended_counts_test SOURCES daemon/processes/ended_counts_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(memory_cgroups_test SOURCES daemon/processes/memory_cgroups_test.cpp daemon/processes/owners_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(spin_allowance_test SOURCES daemon/arena/crowding_test.cpp daemon/arena/spin_allowance_test.cpp LIBRARIES farfence_host)
+farfence_unit_test(waits_test SOURCES daemon/arena/report_delay_test.cpp paging/run_waits_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(tender_test SOURCES daemon/processes/tender_test.cpp LIBRARIES farfence_host)

@@ -155,9 +155,10 @@ class UdpCallerPort final : public CallerPort, Gate {
 
   std::optional<Reply> receive() override {
     while (const std::optional<Delivery> got = inbox_.receive(*this)) {
-      if (traffic_of(got->lane) != Traffic::bulk) return Reply{got->from, got->message};
-      measure(*got);
-      if (got->purpose != Purpose::ping_echo) return Reply{got->from, got->message, got->arrived};
+      if (traffic_of(got->lane) == Traffic::control) return Reply{got->from, got->message};
+      const Duration transit(static_cast<int32_t>(stamp_of(got->arrived) - got->stamp_ns));
+      if (traffic_of(got->lane) == Traffic::bulk) measure(*got, transit);
+      if (got->purpose != Purpose::ping_echo) return Reply{got->from, got->message, got->arrived, transit};
     }
     if (chase_at_ != kNever && clock_now() >= chase_at_) chase_silent_listeners();
     return std::nullopt;
@@ -205,7 +206,7 @@ class UdpCallerPort final : public CallerPort, Gate {
     if (probing) narrow = true;
     const Purpose purpose = narrow ? Purpose::narrow_request : Purpose::request;
     Outbound message = next_message(route, traffic, to, purpose, head, payload);
-    if (traffic == Traffic::bulk) stamp(message, route);
+    if (traffic != Traffic::control) stamp(message, route, traffic);
     transmit(socket_, link_, *route.session, message);
     if (to != route.listener && route.probe_at == kNever) {
       route.probe_at = clock_now() + kProbeAfter;
@@ -228,18 +229,18 @@ class UdpCallerPort final : public CallerPort, Gate {
     }
   }
 
-  void stamp(Outbound& request, Route& route) {
+  void stamp(Outbound& request, Route& route, Traffic traffic) {
     socket_.note_arrivals();
     const Instant now = clock_now();
+    request.stamp_ns = stamp_of(now);
+    if (traffic != Traffic::bulk) return;
     const size_t bytes =
         wire_bytes(request.head.size() + request.payload.size(), route.session->path.usable_bytes());
-    request.stamp_ns = stamp_of(now);
     request.echo = caller_.gauge().on_request_sent(route.session->transits, bytes, now);
   }
 
-  void measure(const Delivery& reply) {
+  void measure(const Delivery& reply, Duration transit) {
     const auto found = seat_.by_session.find(reply.session);
-    const Duration transit(static_cast<int32_t>(stamp_of(reply.arrived) - reply.stamp_ns));
     if (found == seat_.by_session.end() || transit < Duration::zero()) return;
     if (reply.purpose == Purpose::ping_echo)
       return caller_.gauge().marks().on_echo(wire::resized<MarkFinder::Ping>(reply.message), transit);

@@ -28,7 +28,8 @@ std::shared_ptr<InjectedLink> make_link(LinkInjection injection);
 struct Reply {
   Address from;                    // As given to send.
   Bytes message;                   // Aligned to 8 bytes. Valid until the next receive.
-  std::optional<Instant> arrived;  // By the kernel's clock, if it answers a bulk request.
+  std::optional<Instant> arrived;  // By the kernel's clock, unless it is control traffic.
+  Duration transit{};              // Likewise: how long it and its request were on their way.
 };
 
 // One socket, used by one thread at a time. No call blocks. A send may replace the socket behind `fd`.

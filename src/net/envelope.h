@@ -56,8 +56,9 @@ struct Envelope {
   uint16_t piece_offset = 0;
   uint16_t piece_bytes = 0;
   Tag tag{};
-  // Bulk only; see link_gauge.h. A request's stamp is the low bits of its sender's clock. A reply's is its
-  // request's, plus the time between that one's arrival and this one's leaving.
+  // Not for control traffic, and the echo only for bulk; see link_gauge.h. A request's stamp is the low bits
+  // of its sender's clock. A reply's is its request's, plus the time between that one's arrival and this
+  // one's leaving.
   uint32_t stamp_ns = 0;
   QueueEcho echo;
 };

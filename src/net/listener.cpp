@@ -18,7 +18,7 @@ constexpr size_t kBinsForManyThreads = 32;
 struct Entrance {
   Entrance(UdpSocket bound, Traffic traffic) : socket(std::move(bound)), is_bulk(traffic == Traffic::bulk) {
     socket.set_class(traffic);
-    if (is_bulk) socket.note_arrivals();
+    socket.note_arrivals();
   }
 
   // The kernel may have joined a datagram to one of another class, which then decided its socket.
@@ -69,8 +69,8 @@ class UdpListenerPort final : public ListenerPort, Gate {
     if (session == nullptr) return request;
     request.features = session->other_end().shared_features();
     request.path_rate = session->path_rate.rate();
+    request.path.callers_clock_ahead_ns = got->stamp_ns - stamp_of(got->arrived);
     if (entrance_.is_bulk) {
-      request.path.callers_clock_ahead_ns = got->stamp_ns - stamp_of(got->arrived);
       gauge_.on_request_received(session->path_rate, got->session, got->echo,
                                  wire_bytes(got->message.size(), session->path.usable_bytes()), got->arrived);
     }
@@ -93,8 +93,9 @@ class UdpListenerPort final : public ListenerPort, Gate {
     const Address to = path.rehearsal ? entrance_.socket.self() : path.to;
     Outbound message{to, purpose_of(path), lane, ++lane_in(*session, lane).replies, to.port, head, payload};
     message.scattered = parts;
-    if (traffic_of(lane) == Traffic::bulk) {
+    if (traffic_of(lane) != Traffic::control)
       message.stamp_ns = stamp_of(clock_now()) + path.callers_clock_ahead_ns;
+    if (traffic_of(lane) == Traffic::bulk) {
       message.echo =
           gauge_.on_reply_sent(session->path_rate, wire_bytes(message.size(), session->path.usable_bytes()));
     }

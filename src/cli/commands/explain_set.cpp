@@ -4,6 +4,7 @@
 #include "base/units.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/explain_sizes.h"
+#include "cli/commands/explain_waits.h"
 #include "cli/fleet/fleet.h"
 #include "cli/terminal.h"
 
@@ -86,6 +87,7 @@ Result<int> explain(const Invocation& call) {
   print_sizes(*run);
   print_advice(*run, *slowdown);
   print_moves(run->value("moves", Json::array()));
+  print_waits(*run);
   return 0;
 }
 

@@ -65,6 +65,13 @@ constexpr auto kPartitionMetrics = std::to_array<Metric>({
     {"pages_written", "partition_written_pages_total", "Pages written to donors."},
 });
 
+constexpr Metric kServiceWaits{"service_wait_seconds", "host_service_wait_seconds_total",
+                               "Time that services' threads waited."};
+constexpr Metric kHostSaturation{"saturated_seconds", "host_saturated_seconds_total",
+                                 "Use of a pool, the link or the cores. A rate of 1 is all of it."};
+constexpr Metric kDonorSaturation{"saturated_seconds", "donor_saturated_seconds_total",
+                                  "Use of the threads that serve reads. A rate of 1 is all of them."};
+
 class Exposition {
  public:
   // Values with the same labels add up, as those of one run's processes do.
@@ -84,10 +91,19 @@ class Exposition {
     }
   }
 
+  // One series for each member of `object[key]`.
+  void add_each(const Metric& metric, const char* label, Labels labels, const Json& object) {
+    for (const Json values = object.value(metric.key, Json::object());
+         const auto& [name, value] : values.items()) {
+      labels[label] = printable(name);
+      add(metric.name, metric.help, labels, value);
+    }
+  }
+
   void add_miss_times(const Labels& labels, const Json& bounds, const Json& partition) {
     prometheus::BuildHistogram()
         .Name("farfence_partition_miss_seconds")
-        .Help("Time from the daemon's request for a page to its arrival.")
+        .Help("Time from a fault to its page's arrival.")
         .Register(registry_)
         .Add(labels, bounds.get<std::vector<double>>())
         .ObserveMultiple(partition.at("miss_counts").get<std::vector<double>>(),
@@ -106,6 +122,8 @@ void add_host(Exposition& out, const Json& host) {
   out.add("host_up", "Whether the host answers.", labels, host.at("state") == "up");
   if (host.at("state") != "up") return;
   out.add(kHostMetrics, labels, host);
+  out.add_each(kServiceWaits, "cause", labels, host);
+  out.add_each(kHostSaturation, "part", labels, host);
   out.add("host_blocked", "Whether programs wait for missing donors.", labels,
           host.value("blocked_reason", Json()).is_string());
   for (const auto& [cause, count] : host.at("refusals").items()) {
@@ -118,6 +136,8 @@ void add_host(Exposition& out, const Json& host) {
     for (const Json& partition : host.at(list)) {
       const Labels own{{"host", name}, {"partition", printable(text_of(partition, "name"))}};
       out.add(kPartitionMetrics, own, partition);
+      if (partition.value("class", "") == "latency")
+        out.add("partition_service_processes", "Processes of the latency class.", own, 1);
       out.add_miss_times(own, host.at("miss_bounds_seconds"), partition);
     }
   }
@@ -148,6 +168,7 @@ std::vector<prometheus::MetricFamily> to_metrics(const Json& report) {
     out.add("donor_up", "Whether the donor answers.", labels, donor.at("state") != "down");
     out.add("donor_draining", "Whether the donor is being emptied.", labels, donor.at("state") == "draining");
     if (donor.at("state") != "down") out.add(kDonorMetrics, labels, donor);
+    out.add_each(kDonorSaturation, "part", labels, donor);
   }
   return out.families();
 }

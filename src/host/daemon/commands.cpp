@@ -272,6 +272,7 @@ Json Commands::status() const {
     if (run->cache->holding().in_hidden_cgroup)
       status["runs_in_hidden_cgroups"].push_back(runs_.spec_of(*run).name.view());
   }
+  status.update(stalls_.totals());
   status["short_reservations"] = describe(cache_.shortfalls());
 
   for (size_t index = 0; index < donors.size(); ++index) {
@@ -293,6 +294,7 @@ Json Commands::explain(const Run& run) const {
   answer["untuned_jvm"] = std::ranges::any_of(processes_.census().living, [&](const auto& process) {
     return process->origin().run.get() == &run && is_untuned_jvm(process->pid());
   });
+  answer["waits"] = stalls_.explain(run);
   answer["paging_bits_per_second"] = runs_.spec_of(run).paging_bits_per_second;
   answer["compress"] = run.terms.compress.load();
   return answer;

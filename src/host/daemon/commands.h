@@ -5,6 +5,7 @@
 #include "admin/protocol.h"
 #include "host/daemon/host_daemon.h"
 #include "host/daemon/processes/admission.h"
+#include "host/daemon/stalls/stall_watch.h"
 #include "host/daemon/wait_watch.h"
 #include "members/members.h"
 
@@ -15,7 +16,7 @@ class Commands {
  public:
   Commands(const HostOptions& options, const CallerId& id, Fleet& fleet, Members& members, Cache& cache,
            Runs& runs, Admission& admission, Processes& processes, const net::Caller& caller,
-           const WaitWatch& waits)
+           const WaitWatch& waits, const StallWatch& stalls)
       : options_(options),
         id_(id),
         fleet_(fleet),
@@ -25,7 +26,8 @@ class Commands {
         admission_(admission),
         processes_(processes),
         caller_(caller),
-        waits_(waits) {}
+        waits_(waits),
+        stalls_(stalls) {}
 
   admin::Json operator()(const admin::Json& request) const;
 
@@ -47,6 +49,7 @@ class Commands {
   Processes& processes_;
   const net::Caller& caller_;
   const WaitWatch& waits_;
+  const StallWatch& stalls_;
 };
 
 }  // namespace farfence::host

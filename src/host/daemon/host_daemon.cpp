@@ -164,10 +164,11 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   }));
 
   WaitWatch waits(processes, socket->get());
+  StallWatch stalls(processes, (*threads)->pools(), fleet, caller);
   const auto operators = admin::Service::start(
       {.cluster_keys = options.cluster_keys, .address = options.listen}, options.operators_file,
       Commands(options, public_key_of(state.identity_key()), fleet, members, cache, runs, admission,
-               processes, caller, waits));
+               processes, caller, waits, stalls));
   FARFENCE_TRY(operators);
   const Address address = (*operators)->address();
   fleet.set_own_address(address);
@@ -177,6 +178,8 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
       net::keep_resolving(options.seed_names, [&](Address seed) { fleet.discovery.add_seed(seed); });
   Bell wait_bell;
   const auto wait_watcher = keep_ticking("waits", wait_bell, -1, [&] { return waits.tick(clock_now()); });
+  Bell stall_bell;
+  const auto stall_watcher = keep_ticking("stalls", stall_bell, -1, [&] { return stalls.tick(clock_now()); });
   const auto confiner = keep_ticking("cgroups", cgroups_bell, -1, [&] {
     return cgroups.tick([&] { return tenants_of(processes); }, clock_now());
   });

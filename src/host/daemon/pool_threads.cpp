@@ -24,18 +24,14 @@ constexpr Duration kGapForOneProcess = 50ms;  // A worker that it blocks keeps n
 constexpr uint64_t kVisitsPerLook = 4;
 constexpr Duration kDozeAfter = 100ms;
 
-struct ThreadKind {
-  const char* name;
-  Precedence precedence;
-};
 // By job.
-constexpr std::array<ThreadKind, kJobs.size()> kThreadKinds = {{
-    {"urgent", Precedence::serves_waiters},
+constexpr std::array<Precedence, kJobs.size()> kPrecedences = {{
+    Precedence::serves_waiters,
     // Any heavier, its workers would leave upkeep too little of the daemon's weight to hold on to a core.
-    {"urgent-busy", Precedence::serves_waiters_soon},
-    {"urgent-batch", Precedence::serves_waiters_soon},
-    {"bulk-service", Precedence::serves_waiters_soon},
-    {"bulk", Precedence::ordinary},
+    Precedence::serves_waiters_soon,
+    Precedence::serves_waiters_soon,
+    Precedence::serves_waiters_soon,
+    Precedence::ordinary,
 }};
 
 }  // namespace
@@ -82,9 +78,8 @@ class PoolThreads::Thread final : public Worker {
 
   void run(const std::stop_token& stop) {
     const auto rank = static_cast<size_t>(owner_.pools_.job_of(pool_));
-    const ThreadKind& kind = kThreadKinds[rank];
-    begin_thread(kind.name);
-    set_precedence(kind.precedence);
+    begin_thread(kJobNames[rank]);
+    set_precedence(kPrecedences[rank]);
     const std::stop_callback wake(stop, [&] { ring(); });
     Spinner spinner;
     for (Instant idle_since = kNever; !stop.stop_requested();) {
@@ -120,7 +115,9 @@ class PoolThreads::Thread final : public Worker {
 
   std::optional<Bytes> receive() override {
     while (const std::optional<net::Reply> reply = port_ ? port_->receive() : std::nullopt) {
-      if (const auto joined = joiner_.add(reply->message, clock_now())) return joined;
+      const Instant now = clock_now();
+      reply_times_ = {.on_link = reply->transit, .unread = now - reply->arrived.value_or(now)};
+      if (const auto joined = joiner_.add(reply->message, now)) return joined;
     }
     return joiner_.next_due() == kNever ? std::nullopt : joiner_.take_overdue(clock_now());
   }

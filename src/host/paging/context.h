@@ -129,9 +129,9 @@ struct Context : PartitionParts {
   }
 
   // For a page that was missed. Its thread has been woken already, so this costs it nothing.
-  void count_wait(Duration time) {
+  void count_wait(Duration before_fetch, Duration time) {
     usage.total_stall += time;
-    miss_times.record(time);
+    miss_times.record(before_fetch + time);
   }
 
   // Enters a page that is now mapped in the replacement queue.

@@ -7,6 +7,7 @@
 
 #include "host/link/outgoing.h"
 #include "host/paging/process.h"
+#include "host/paging/run_waits.h"
 
 namespace farfence::host {
 
@@ -33,6 +34,7 @@ struct Lane {
 
   // The reply in hand.
   alignas(64) wire::Header header;
+  ReplyTimes reply_times;
   OpenedReply read;              // If it answers a read.
   std::vector<std::byte> reply;  // Otherwise.
 };

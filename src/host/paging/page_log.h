@@ -6,7 +6,7 @@
 #include "base/geometry.h"
 #include "base/handover.h"
 #include "base/prefetch.h"
-#include "host/state/records.h"
+#include "host/paging/run_waits.h"
 
 namespace farfence::host {
 
@@ -21,6 +21,9 @@ struct PageEvent {
 
   Instant time{};
   Instant due{};  // Of a miss: when to ask for it, or to ask again.
+  RoughDuration
+      unread{};  // How long a spinning thread's miss, or a mapped page's reply, waited for a worker.
+  RoughDuration earlier{};  // All that a miss waited before `time`, or that reply's time on the link.
   Page page = 0;
   DonorIndex donor = 0;
   Kind kind{};

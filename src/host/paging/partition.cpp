@@ -444,7 +444,7 @@ PartitionReport Partition::report() {
                          .pages_read = context_.pages_read,
                          .pages_written = context_.pages_written,
                          .read_ahead = context_.policy.read_ahead_totals(),
-                         .stall = context_.usage.total_stall,
+                         .stall = context_.miss_times.sum,
                          .miss_times = context_.miss_times,
                          .write_protect_faults = context_.write_protect_faults,
                          .longest_wait = std::min({Wait{room_.waiting_since(), "room on the donors"},

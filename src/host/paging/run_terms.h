@@ -7,6 +7,7 @@
 #include "channel/attach.h"
 #include "host/paging/paging_cap.h"
 #include "host/paging/room/shares.h"
+#include "host/paging/run_waits.h"
 #include "host/pools/appetite.h"
 
 namespace farfence::host {
@@ -34,6 +35,7 @@ struct RunTerms {
   PagingCap fetch_cap;
   PagingCap write_cap;
   alignas(64) Appetite appetite;
+  alignas(64) RunWaits waits;
 };
 
 }  // namespace farfence::host

@@ -99,6 +99,7 @@ bool Pool::take_reply(Worker& worker, Worker& socket_owner, Instant now) {
   } else if (!worker.polling_) {
     wake_for_due_turn(now);
   }
+  worker.lane_.reply_times = socket_owner.reply_times_;
   member->open_reply(*reply, worker.lane_);
   socket.unlock();
   worker.lane_.outgoing.set_asker(number);
@@ -285,13 +286,15 @@ void Pool::follow_load(Instant now, Rings& rings) {
   constexpr double kFewestVisitsInUse = 50;
   if (now < load_.window_ends()) return;
   adjust_patience();
-  load_.close_window(totals(), roster_.wanted(), now);
+  const Load::Totals so_far = totals();
+  load_.close_window(so_far, roster_.wanted(), now);
   window_ends_.store(load_.window_ends(), std::memory_order_relaxed);
   worth_polling_ = load_.visits_per_second() >= settings_.polls_from;
   if (load_.visits_per_second() >= kFewestVisitsInUse) in_use_until_ = now + kInUseFor;
   const bool beside_services =
       std::ranges::any_of(of_services_, [&](const Pool* pool) { return now < pool->in_use_until_.load(); });
   const auto [most, margin] = beside_services ? settings_.beside_services : settings_.staffing;
+  saturated_ = saturated_.load() + (so_far.busy - std::exchange(busy_counted_, so_far.busy)) / most;
   roster_.want(std::clamp(load_.threads_needed(margin), 1U, most), now, rings);
   if (roster_.short_handed()) system_.on_short_handed();
   stop_watching([&](const PoolMember& member) {

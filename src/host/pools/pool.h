@@ -73,6 +73,8 @@ class Pool {
   void add(Worker& worker);
   [[nodiscard]] bool is_asleep() const;
   [[nodiscard]] uint64_t visits() const { return totals().visits; }
+  // How long its work would have kept all the workers that it may have busy.
+  [[nodiscard]] Duration saturated() const { return saturated_; }
   [[nodiscard]] unsigned polling() const { return roster_.polling(); }
 
   // `number` is that of the process in its requests and signals.
@@ -136,6 +138,8 @@ class Pool {
 
   alignas(64) SpinningMutex mutex_;
   unsigned reliefs_ = 0;  // In this window.
+  Duration busy_counted_{};
+  std::atomic<Duration> saturated_{};
   TurnQueue queue_;
   Load load_{settings_.memory};
   absl::flat_hash_map<uint32_t, PoolMember*> members_;

@@ -19,6 +19,7 @@ enum class Job : uint8_t {
 };
 inline constexpr std::array kJobs = {Job::service_faults, Job::busy_service_faults, Job::batch_faults,
                                      Job::service_upkeep, Job::batch_upkeep};
+inline constexpr std::array kJobNames = {"urgent", "urgent-busy", "urgent-batch", "bulk-service", "bulk"};
 
 // A host's pools, one for each job. Their sizes follow its cores and its load, and never the number of its
 // processes.

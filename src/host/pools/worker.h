@@ -28,6 +28,7 @@ class Worker : private Sender {
   // Whether the thread waits for something other than a core.
   [[nodiscard]] virtual bool is_blocked() const { return true; }
 
+  ReplyTimes reply_times_;      // Of what receive last returned.
   SpinningMutex socket_mutex_;  // Others read the socket while this thread is busy or held up.
 
  private:

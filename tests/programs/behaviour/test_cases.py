@@ -72,7 +72,8 @@ def test_case(case, request, tmp_path):
     assert_passed(run_cases(case, tmp_path))
     cluster = request.getfixturevalue("slow_cluster" if case.endswith("/moving") else "fast_cluster")
     kills = kills_logged(cluster)
-    result = run_cases(case, tmp_path, cluster.prefix(limit=QUOTA), QUOTA_BYTES=str(QUOTA))
+    attach = "late" if case.endswith("/clean") else "at-once"
+    result = run_cases(case, tmp_path, cluster.prefix(limit=QUOTA, attach=attach), QUOTA_BYTES=str(QUOTA))
     if not ("OrStopsLoudly" in case and stopped_loudly(result, kills_logged(cluster) > kills)):
         assert_passed(result)
 

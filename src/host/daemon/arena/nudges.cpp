@@ -40,7 +40,9 @@ Result<Fd> open_counter(int pid, int tid) {
   perf_event_attr event{
       .type = PERF_TYPE_SOFTWARE, .size = sizeof event, .config = PERF_COUNT_SW_PAGE_FAULTS};
   event.sample_period = event.wakeup_events = 1;
-  event.sample_type = PERF_SAMPLE_IP | PERF_SAMPLE_ADDR;
+  event.sample_type = PERF_SAMPLE_IP | PERF_SAMPLE_TIME | PERF_SAMPLE_ADDR;
+  event.use_clockid = 1;
+  event.clockid = CLOCK_MONOTONIC;
   event.disabled = event.exclude_kernel = event.remove_on_exec = 1;
   Fd counter(static_cast<int>(syscall(SYS_perf_event_open, &event, tid, -1, -1, PERF_FLAG_FD_CLOEXEC)));
   const f_owner_ex owner{F_OWNER_TID, tid};
@@ -84,7 +86,8 @@ void Nudges::read_faults(std::vector<Fault>& faults, Instant now) {
     const std::lock_guard lock(seats_[index].mutex);
     Counter& counter = seats_[index].counter;
     const uint64_t head = head_of(index);
-    if (heads_[index].exchange(head) == head || !counter.fd) continue;
+    const uint64_t unread_bytes = head - heads_[index].exchange(head);
+    if (unread_bytes == 0 || !counter.fd) continue;
     // Only the latest matters, since the thread has got past the others.
     const auto word_before_head = [&](uint64_t back) {
       uint64_t word = 0;
@@ -93,16 +96,22 @@ void Nudges::read_faults(std::vector<Fault>& faults, Instant now) {
     };
     const uint64_t address = word_before_head(1);
     const uint32_t answer = answer_for(address);
+    const Instant last_used_at = counter.used_at;
     judge(counter, address, answer, now);
     ask_for_review(now);
     if (counter.muted) continue;
     channel_.nudges.answers[counter.slot].word.store(answer, std::memory_order_release);
     if (answer == channel::kNothingToAwait) continue;
     crowding_.note_fault(counter.tid, now);
+    // A thread that gets no answer faults again and again. The oldest sample may be half overwritten.
+    const uint64_t oldest = std::min(unread_bytes, kPageBytes / 2) / sizeof(uint64_t);
+    const Instant faulted_at(Duration(word_before_head(oldest - 2)));
     faults.push_back({.page = (answer & ~channel::kHintForWrite) - 1,
                       .write = (answer & channel::kHintForWrite) != 0,
                       .nudged = true,
-                      .instruction = word_before_head(2)});
+                      .instruction = word_before_head(3),
+                      .read_at = now,
+                      .unread = now - std::clamp(faulted_at, std::min(last_used_at, now), now)});
   }
 }
 

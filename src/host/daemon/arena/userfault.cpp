@@ -1,6 +1,9 @@
 #include "host/daemon/arena/userfault.h"
 
+#include <poll.h>
+
 #include "base/linux.h"
+#include "base/proc_files.h"
 #include "host/daemon/arena/previews.h"
 #include "host/paging/page_table.h"
 
@@ -107,11 +110,24 @@ StripeSet Userfault::read_reports(std::vector<Fault>& faults, StripeSet stripes)
 }
 
 StripeSet Userfault::with_reports() const {
+  std::array<pollfd, channel::kStripes> asked{};
+  for (Stripe stripe = 0; stripe < channel::kStripes; ++stripe)
+    asked[stripe] = {.fd = has(stripe) ? fd(stripe) : -1, .events = POLLIN};
+  poll(asked.data(), asked.size(), 0);
   StripeSet readable = 0;
-  channel::for_each_stripe(stripes(), [&](Stripe stripe) {
-    if (descriptors_[stripe].readable()) readable |= channel::only(stripe);
-  });
+  for (Stripe stripe = 0; stripe < channel::kStripes; ++stripe) {
+    if (asked[stripe].revents != 0) readable |= channel::only(stripe);
+  }
   return readable;
+}
+
+size_t Userfault::unread_reports() const {
+  size_t count = 0;
+  channel::for_each_stripe(with_reports(), [&](Stripe stripe) {
+    const uint64_t pending = number_in(fmt::format("/proc/self/fdinfo/{}", fd(stripe)), "pending:");
+    if (pending != UINT64_MAX) count += pending;
+  });
+  return count;
 }
 
 bool Userfault::read_some_reports(std::vector<Fault>& faults, Stripe stripe) {

@@ -51,6 +51,7 @@ class Userfault final : public AddressSpace {
   bool await_rest_of_fork(StripeSet reported);
 
   [[nodiscard]] StripeSet with_reports() const;
+  [[nodiscard]] size_t unread_reports() const;
   // Appends a few faults from these stripes, gives forks to the handler, and returns those that may have
   // more. It blocks if the client has cleared O_NONBLOCK; a descriptor made by fork refuses RWF_NOWAIT.
   StripeSet read_reports(std::vector<Fault>& faults, StripeSet stripes);

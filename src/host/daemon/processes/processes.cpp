@@ -136,7 +136,10 @@ void Processes::on_ended(int pidfd) {
   const bool was_last_holder =
       std::ranges::none_of(watched_, [&](const auto& other) { return other.second.run == ended.run; });
   lock.unlock();
-  if (ended.process) return end(*ended.process);
+  if (ended.process) {
+    const std::lock_guard after_any_look(looking_);
+    return end(*ended.process);
+  }
   if (was_last_holder && runs_.spec_of(*ended.run).attaches_late != 0) {
     for (const int small : processes_bearing(ended.run->record.token))
       std::ignore = hold_run(small, ended.run);

@@ -62,6 +62,12 @@ class Processes final : private Nursery {
 
   void on_fleet_change();
   [[nodiscard]] std::vector<std::shared_ptr<ServedProcess>> list() const;
+  // For brief and frequent looks. Unlike a list, they keep no ended process's room from being freed unseen.
+  void look_at_each(const auto& look) {
+    const std::lock_guard lock(looking_);
+    for (const auto& process : list()) look(*process);
+  }
+  [[nodiscard]] const Runs& runs() const { return runs_; }
   // That list, and the counts of all that have left it, at one instant.
   struct Census {
     std::vector<std::shared_ptr<ServedProcess>> living;
@@ -128,6 +134,7 @@ class Processes final : private Nursery {
   std::atomic<bool> stopping_ = false;
   std::atomic<size_t> forks_under_way_ = 0;
 
+  std::mutex looking_;
   mutable std::mutex mutex_;
   std::condition_variable child_started_;
   std::map<uint64_t, Child> children_;  // By ticket.

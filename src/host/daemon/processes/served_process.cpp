@@ -171,6 +171,11 @@ Stripes ServedProcess::read_faults(std::vector<Fault>& faults, Stripes signalled
     faults.clear();
     return more;
   }
+  const Duration unread = faults.empty() ? Duration{} : report_delay_.on_read(faults.size(), more == 0, now);
+  for (Fault& fault : faults) {
+    fault.read_at = now;
+    fault.unread = unread;
+  }
   last_faults_.note(faults);
   for (const Fault& fault : faults) nudges_.on_sleeping_fault(fault.thread, now);
   nudges_.read_faults(faults, now);

@@ -4,6 +4,7 @@
 
 #include "host/daemon/arena/last_faults.h"
 #include "host/daemon/arena/nudges.h"
+#include "host/daemon/arena/report_delay.h"
 #include "host/daemon/arena/userfault.h"
 #include "host/daemon/pool_threads.h"
 #include "host/daemon/processes/client.h"
@@ -80,6 +81,9 @@ class ServedProcess final : private Surroundings, private FaultSource {
   void trim_record() { partition_->trim_record(); }
   [[nodiscard]] const FrameAccount& frames() const { return *membership_.frames; }
   LastFaults::ByThread take_last_faults() { return last_faults_.take(); }
+  size_t count_unread_reports() {
+    return report_delay_.look(clock_now(), [&] { return origin_.arena->unread_reports(); });
+  }
 
  private:
   ServedProcess(HostServices& host, Origin origin);
@@ -122,7 +126,8 @@ class ServedProcess final : private Surroundings, private FaultSource {
   std::mutex listening_;
   const Pool* signalled_pool_ = nullptr;
   Nudges nudges_{origin_.link.channel(), origin_.arena->address_of(0)};
-  LastFaults last_faults_;
+  alignas(64) ReportDelay report_delay_;
+  alignas(64) LastFaults last_faults_;
   PooledPartition pooled_{host_.threads.pools(), origin_.run->terms};
   Membership membership_;
   std::optional<Partition> partition_;

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "host/paging/process.h"
+#include "host/paging/run_waits.h"
 #include "wire/messages.h"
 
 namespace farfence::host {
@@ -25,6 +26,7 @@ struct Delivery {
   void wake_the_rest(AddressSpace& space) const;
 
   absl::InlinedVector<Item, 4 * wire::kMaxPagesPerMessage> items;
+  ReplyTimes reply_times;
 };
 
 }  // namespace farfence::host

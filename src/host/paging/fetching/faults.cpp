@@ -29,9 +29,15 @@ constexpr Duration kLifeOfGuess = 1ms;
 void Faults::serve_plain(FaultList& faults, Errands& errands, Instant now) {
   const auto served = [&](const Fault& report) {
     const std::optional<Fault> fault = make_sense_of(report);
-    return !fault || try_plain(*fault, errands, now);
+    return !fault || (try_plain(*fault, errands, now) && count_kept(*fault, now));
   };
   faults.erase(std::ranges::remove_if(faults, served).begin(), faults.end());
+}
+
+// A fault is kept for want of a free frame, or while eviction has its page or the lock.
+bool Faults::count_kept(const Fault& served, Instant now) {
+  context_.run.waits.add(WaitFor::frame, served.kept_until(now));
+  return true;
 }
 
 bool Faults::try_plain(const Fault& fault, Errands& errands, Instant now) {
@@ -64,7 +70,7 @@ Instant Faults::serve(FaultList& faults, Errands& errands, Instant now) {
   const uint64_t admitted = context_.table.held();
   const auto served = [&](const Fault& report) {
     const std::optional<Fault> fault = make_sense_of(report);
-    return !fault || try_serve(*fault, now);
+    return !fault || (try_serve(*fault, now) && count_kept(*fault, now));
   };
   std::erase_if(waiting_,
                 [&](const Waiting& fault) { return fault.nudged && now - fault.since > kLifeOfGuess; });

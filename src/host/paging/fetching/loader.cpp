@@ -30,7 +30,12 @@ bool Loader::demand(const Fault& fault, const Terms& terms, Errands& errands, In
   const Page page = fault.page;
   const PageWord word{.awaited = true, .write = fault.write};
   if (!context_.table.occupy(page, word, terms.most_held)) return false;
-  PageEvent event{.time = now, .page = page, .write = fault.write, .studied = terms.studied};
+  PageEvent event{.time = now,
+                  .unread = fault.nudged ? fault.unread : Duration{},
+                  .earlier = fault.unread + fault.kept_until(now),
+                  .page = page,
+                  .write = fault.write,
+                  .studied = terms.studied};
   // Not sooner: until now the page could have come, been written and left again.
   if (context_.table.version(page) == 0) {
     event.kind = PageEvent::Kind::touched;
@@ -74,9 +79,13 @@ bool Loader::join(const Fault& fault, Instant now) {
 
 void Loader::enter_miss(const PageEvent& miss) {
   ++context_.usage.total_misses;
+  context_.run.waits.add(WaitFor::worker, std::chrono::duration_cast<Duration>(miss.unread));
   loads_.put(miss.page, {.attempts = static_cast<uint8_t>(miss.asked),
                          .donor = miss.donor,
+                         .first_donor = miss.donor,
+                         .waited_before = std::chrono::duration_cast<Duration>(miss.earlier),
                          .wanted_at = miss.time,
+                         .asked_at = miss.asked ? miss.time : kNever,
                          .due = miss.due});
 }
 
@@ -202,6 +211,10 @@ Instant Loader::retry(Page page, Load& load, Reads& reads, Instant now) {
     reads.add(copy.ref, page);
   }
   load.donor = copy.donor();
+  if (load.asked_at == kNever) {
+    load.asked_at = now;
+    load.first_donor = load.donor;
+  }
   if (load.attempts < UINT8_MAX) ++load.attempts;
   return now + hedge_after(now - load.wanted_at, context_.fleet.round_trip(load.donor));
 }
@@ -237,6 +250,7 @@ void Loader::open(wire::Reader reader, Lane& lane) const {
 
 bool Loader::claim(const Lane& lane, Delivery& delivery) {
   if (!context_.hear(lane.header, Direction::in)) return true;
+  delivery.reply_times = lane.reply_times;
   for (size_t index = 0; index < lane.read.items.size(); ++index) {
     const OpenedReply::Item& item = lane.read.items[index];
     if (item.genuine && is_loading(item.tag) && item.version == context_.table.version(item.tag))
@@ -344,6 +358,8 @@ void Loader::finish(const Delivery& delivery, Instant now) {
     const bool dirty = item.writable || only_copy || item.fate == Fate::was_present;
     table.set_state(item.page, dirty ? PageState::dirty : PageState::clean, /*unlisted=*/true);
     context_.log.add({.time = now,
+                      .unread = delivery.reply_times.unread,
+                      .earlier = delivery.reply_times.on_link,
                       .page = item.page,
                       .kind = PageEvent::Kind::mapped,
                       .stored = item.version != 0,
@@ -356,7 +372,9 @@ void Loader::enter_arrival(const PageEvent& arrival) {
   const Page page = arrival.page;
   Arrival how = !arrival.stored ? Arrival::fresh : arrival.awaited ? Arrival::demanded : Arrival::ahead;
   if (const Load* load = how == Arrival::demanded ? loads_.find(page) : nullptr) {
-    context_.count_wait(std::max(arrival.time - load->wanted_at, Duration{}));
+    context_.count_wait(load->waited_before, std::max(arrival.time - load->wanted_at, Duration{}));
+    context_.run.waits.add_fetch(load->wanted_at, load->asked_at, arrival.time, load->first_donor,
+                                 {.on_link = arrival.earlier, .unread = arrival.unread});
     if (load->speculative) how = Arrival::ahead;
   }
   if (arrival.awaited && !is_awaited(page)) loads_.erase(page);

@@ -19,9 +19,12 @@ class AwaitedLoads {
     bool logged = false;       // That it came damaged.
     uint8_t attempts = 0;
     DonorIndex donor = 0;  // Last asked.
+    DonorIndex first_donor = 0;
+    Duration waited_before{};  // Since the fault.
     Instant wanted_at{};
-    Instant paid_at = kNever;  // Under its run's cap, once it is booked.
-    Instant due{};             // To be asked for, or for again. Changed by set_due.
+    Instant asked_at = kNever;  // Of the first donor, and not with read-ahead.
+    Instant paid_at = kNever;   // Under its run's cap, once it is booked.
+    Instant due{};              // To be asked for, or for again. Changed by set_due.
   };
 
   void put(Page page, const Load& load) { set_due(page, loads_[page] = load, load.due); }

@@ -1,0 +1,39 @@
+#include "host/daemon/stalls/core_waits.h"
+
+#include <utility>
+
+#include "base/proc_files.h"
+
+namespace farfence::host {
+
+Duration CoreWaits::look(int pid) {
+  constexpr size_t kMostAtOnce = 64;
+  const std::filesystem::path tasks = "/proc/" + std::to_string(pid) + "/task";
+  std::map<int, Thread> earlier = std::exchange(threads_, {});
+  std::error_code gone;
+  for (std::filesystem::directory_iterator task(tasks, gone), end; task != end; task.increment(gone)) {
+    const int tid = std::stoi(task->path().filename());
+    threads_[tid] = earlier[tid];
+  }
+
+  Duration added{};
+  auto next = threads_.upper_bound(last_read_);
+  for (size_t left = std::min(threads_.size(), kMostAtOnce); left != 0; --left, ++next) {
+    if (next == threads_.end()) next = threads_.begin();
+    auto& [tid, thread] = *next;
+    last_read_ = tid;
+    const std::filesystem::path task = tasks / std::to_string(tid);
+    if (!thread.waited) {
+      const std::string name = word_in(task / "comm");
+      thread.is_evictor = name == "farfence-evict" || name == "farfence-assist";
+    }
+    Duration::rep ran = 0;  // Documentation/scheduler/sched-stats.rst
+    Duration::rep waited = 0;
+    if (thread.is_evictor || !(std::ifstream(task / "schedstat") >> ran >> waited)) continue;
+    added += std::max(Duration(waited) - thread.waited.value_or(Duration(waited)), Duration{});
+    thread.waited = Duration(waited);
+  }
+  return added;
+}
+
+}  // namespace farfence::host
