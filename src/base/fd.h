@@ -1,6 +1,7 @@
 #pragma once
 
 #include <poll.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <utility>
@@ -33,5 +34,14 @@ class Fd {
  private:
   int fd_ = -1;
 };
+
+// Raises this process's limit as far as it may, and returns it.
+inline rlim_t allow_most_descriptors() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+  return files.rlim_cur;
+}
 
 }  // namespace farfence

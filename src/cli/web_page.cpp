@@ -9,7 +9,7 @@
 namespace farfence::cli {
 namespace {
 
-constexpr unsigned kMostConnections = 128;
+constexpr unsigned kMostConnections = 10'000;  // Each takes 32 KiB.
 constexpr unsigned kIdleSeconds = 30;
 
 MHD_Result answer(void* context, MHD_Connection* connection, const char* path, const char* /*method*/,
@@ -30,6 +30,7 @@ MHD_Result answer(void* context, MHD_Connection* connection, const char* path, c
 }  // namespace
 
 Result<Address> serve_page(const WebPage& page, Address address) {
+  allow_most_descriptors();
   Fd listener(socket(net::family_of(address.ip), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   net::SocketAddress name(address);
   socklen_t size = net::SocketAddress::kSize;
@@ -37,10 +38,10 @@ Result<Address> serve_page(const WebPage& page, Address address) {
   if (!listener || setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) != 0 ||
       bind(listener.get(), name.get(), size) != 0 || listen(listener.get(), SOMAXCONN) != 0 ||
       getsockname(listener.get(), name.get(), &size) != 0 ||
-      MHD_start_daemon(MHD_USE_POLL_INTERNAL_THREAD | MHD_USE_THREAD_PER_CONNECTION | MHD_USE_ITC, 0, nullptr,
-                       nullptr, answer, const_cast<WebPage*>(&page), MHD_OPTION_LISTEN_SOCKET,
-                       listener.release(), MHD_OPTION_CONNECTION_LIMIT, kMostConnections,
-                       MHD_OPTION_CONNECTION_TIMEOUT, kIdleSeconds, MHD_OPTION_END) == nullptr) {
+      MHD_start_daemon(MHD_USE_EPOLL_INTERNAL_THREAD | MHD_USE_ITC, 0, nullptr, nullptr, answer,
+                       const_cast<WebPage*>(&page), MHD_OPTION_LISTEN_SOCKET, listener.release(),
+                       MHD_OPTION_CONNECTION_LIMIT, kMostConnections, MHD_OPTION_CONNECTION_TIMEOUT,
+                       kIdleSeconds, MHD_OPTION_END) == nullptr) {
     return fail_errno("cannot listen on {}", address);
   }
   return name.address();

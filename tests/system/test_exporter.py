@@ -1,7 +1,9 @@
 """The exporter and the other commands, on a fleet whose seeds and names are not as expected."""
 
+import contextlib
 import os
 import re
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -90,3 +92,11 @@ def test_counters_neither_fall_nor_jump_when_the_host_daemon_restarts(cluster):
     cluster.restart("host0")
     for _ in range(2):
         assert 0 < before <= pages_read(target) < 1.5 * before
+
+
+def test_idle_connections_keep_no_scrape_out(cluster):
+    target = start_exporter(cluster)
+    with contextlib.ExitStack() as idle:
+        for _ in range(500):
+            idle.enter_context(socket.create_connection(tuple(target.split(":"))))
+        assert "farfence_host_up" in get(f"http://{target}/metrics")

@@ -46,13 +46,10 @@ std::vector<MemoryCgroups::Tenant> tenants_of(const Processes& processes) {
 }
 
 void claim_resources() {
-  rlimit files{};
-  getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &files);
+  const rlim_t most_descriptors = allow_most_descriptors();
   // Once there are threads, each doubling of the table waits for an RCU grace period, perhaps in mid-fork.
   constexpr rlim_t kDescriptorsExpected = 1 << 15;
-  close(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(files.rlim_cur, kDescriptorsExpected) - 1));
+  close(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(most_descriptors, kDescriptorsExpected) - 1));
   if (mlockall(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) != 0) {
     spdlog::warn("cannot lock the daemon's memory, so swapping could stall faults; grant CAP_IPC_LOCK");
   }
