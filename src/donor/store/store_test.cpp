@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <sys/mount.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -578,6 +579,26 @@ TEST_F(TmpfsTest, TruncationUnderARunningDonorOnlyLosesPages) {
     medium->survive_bus_errors();
     std::filesystem::resize_file(directory / "store", 0);
     return rig.read(1, 0) == 0 && rig.store->damaged_pages() == 1 && rig.write(1, 0, 2) == Status::ok;
+  };
+  EXPECT_EXIT(_exit(outlives_it() ? 0 : 1), testing::ExitedWithCode(0), "");
+}
+
+// The kernel's signal is simulated.
+TEST_F(TmpfsTest, APageThatTheHardwareHasPoisonedIsDamaged) {
+  const auto medium = open();
+  const Rig rig(*medium);
+  rig.grant(1);
+  rig.write(1, 0, 1);
+  rig.write(1, 1, 2);
+  const auto outlives_it = [&] {
+    medium->survive_bus_errors();
+    const wire::SealedPage page = make_page(1);
+    siginfo_t error{.si_signo = SIGBUS, .si_code = BUS_MCEERR_AR};
+    error.si_addr =
+        memmem(medium->bytes().data(), medium->bytes().size(), page.ciphertext.data(), kPageBytes);
+    syscall(SYS_rt_tgsigqueueinfo, getpid(), gettid(), SIGBUS, &error);
+    return rig.read(1, 0) == 0 && rig.read(1, 1) == 2 && rig.store->damaged_pages() == 1 &&
+           rig.write(1, 0, 3) == Status::ok && rig.read(1, 0) == 3;
   };
   EXPECT_EXIT(_exit(outlives_it() ? 0 : 1), testing::ExitedWithCode(0), "");
 }
