@@ -41,3 +41,14 @@ With a plain bound of 8 MiB, every `sort` in a pipeline attached, for a buffer t
 
 A message to the daemon from each would cost every command, and miss static programs. So the daemon reads `/proc`, and only when `top` asks or a run's last known process has ended.
 If that happens while no daemon runs, the next process to attach opens the run again.
+
+## Cost
+
+300 pipelines of `echo | tr | sort | wc` under `sh`, in seconds. Three runs in turn, on ten cores of a busy 32-core virtual AMD EPYC.
+
+| | Native | Attached at once | Attached late |
+|---|--:|--:|--:|
+| Each process searches libc | 0.61-0.65 | 5.0-5.5 | 1.13-1.30 |
+| `farfence run` lists libc's sites in the environment | 0.61-0.68 | 6.1-6.2 | 0.86-0.95 |
+
+What is left is about 0.3 ms for each program: loading the library, copying the pages of libc that it patches, and forking with those. Replacing symbols would need no patches, but would not see `malloc` grow.

@@ -35,7 +35,7 @@ set_target_properties(farfence_static PROPERTIES OUTPUT_NAME farfence ARCHIVE_OU
 add_library(farfence_invitation OBJECT preload/environment.cpp preload/executable.cpp traps/rings.cpp)
 farfence_loaded_code(farfence_invitation)
 
-add_library(farfence_detours OBJECT os/instructions.cpp os/libc_detours.cpp os/libc_sites.cpp
+add_library(farfence_detours OBJECT os/instructions.cpp os/libc_detours.cpp os/libc_sites.cpp os/site_list.cpp
   traps/programs_filter.cpp)
 farfence_loaded_code(farfence_detours)
 
@@ -50,7 +50,7 @@ farfence_loaded_library(farfence-preload preload/exports.map
 target_link_options(farfence-preload PRIVATE LINKER:-z,initfirst)
 
 add_library(farfence_launch STATIC launcher/launch.cpp $<TARGET_OBJECTS:farfence_door>
-  $<TARGET_OBJECTS:farfence_invitation>)
+  $<TARGET_OBJECTS:farfence_invitation> $<TARGET_OBJECTS:farfence_detours>)
 target_link_libraries(farfence_launch PUBLIC farfence_base)
 add_dependencies(farfence_launch farfence-preload)
 
@@ -60,3 +60,5 @@ farfence_unit_test(client_test
           os/libc_detours_test.cpp os/libc_sites_test.cpp preload/environment_test.cpp preload/executable_test.cpp
           traps/programs_filter_test.cpp
   LIBRARIES farfence_base farfence_client farfence_detours farfence_door farfence_invitation Zydis)
+# Apart, since another test diverts libc.
+farfence_unit_test(site_list_test SOURCES os/site_list_test.cpp LIBRARIES farfence_base farfence_detours)

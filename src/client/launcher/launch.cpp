@@ -6,6 +6,8 @@
 #include <cstdlib>
 #include <sstream>
 
+#include "client/os/site_list.h"
+#include "client/preload/diverted_calls.h"
 #include "client/preload/environment.h"
 #include "client/preload/executable.h"
 #include "client/traps/call_filter.h"
@@ -58,6 +60,8 @@ Result<> enter_run(const fs::path& socket_path, const channel::RunSpec& spec) {
   std::string preloads = inherited != nullptr ? inherited : "";
   if (!lists_library(preloads, *library)) preloads += (preloads.empty() ? "" : ":") + *library;
   setenv("LD_PRELOAD", preloads.c_str(), 1);
+  if (spec.attaches_late != 0 && std::getenv("FARFENCE_RUN") == nullptr)  // Inside a run, libc is diverted.
+    setenv("FARFENCE_LIBC", list_libc_sites(kDivertedCalls).c_str(), 1);
   setenv("FARFENCE_RUN", encode_invitation(invitation).c_str() + kRunVariable.size(), 1);
   if (spec.attaches_late != 0) return {};
   if (const MaybeFailure refused = filter_run()) return fail("{}", refused->reason.view());

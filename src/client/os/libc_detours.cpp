@@ -11,6 +11,7 @@
 
 #include "client/os/instructions.h"
 #include "client/os/pages.h"
+#include "client/os/site_list.h"
 
 // In: the call's registers, and the address of its `syscall` in %rcx. Like that instruction, it changes only
 // %rax, %rcx and %r11, and spares the red zone.
@@ -257,17 +258,13 @@ bool is_from_loader(const SystemCall& call) {
   return call.instruction - reinterpret_cast<uintptr_t>(loaders_code.data()) < loaders_code.size();
 }
 
-MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler, StoreHandler after_pending) {
+MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler, StoreHandler after_pending,
+                         std::string_view site_list) {
   const LoadedCode libc = LoadedCode::of_libc();
   const LoadedCode loader = LoadedCode::of_loader();
-  Sites calls;
+  LibcSites sites;
   Sites loaders_calls;
-  Sites stores;
-  const auto is_found = [&](int number) {
-    return std::ranges::count(calls.all(), number, &Site::number) != 0;
-  };
-  if (!find_calls(libc, numbers, calls) || !std::ranges::all_of(numbers, is_found) ||
-      !find_pending_stores(libc, stores) || stores.all().empty() ||
+  if (!find_libc_sites(numbers, site_list, sites) ||
       !find_calls(loader, std::array{SYS_mmap}, loaders_calls) || loaders_calls.all().empty()) {
     return Failure{
         FARFENCE_ERROR_SYSTEM,
@@ -279,7 +276,7 @@ MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler, Stor
   installed_store_handler = after_pending;
   detoured_code = libc.code;
   loaders_code = loader.code;
-  if (auto failure = divert(libc.code, calls, stores)) return failure;
+  if (auto failure = divert(libc.code, sites.calls, sites.stores)) return failure;
   return divert(loader.code, loaders_calls, {});
 }
 

@@ -39,6 +39,7 @@ bool is_from_loader(const SystemCall& call);
 // calls, and every place where it does can be diverted. The handler also sees futex calls for priority
 // inheritance, and may see others. `after_pending` follows each of libc's stores to the word at
 // kPendingMutexOffset, which other kinds of mutex never come to.
-MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler, StoreHandler after_pending);
+MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler, StoreHandler after_pending,
+                         std::string_view site_list = {});
 
 }  // namespace farfence::client

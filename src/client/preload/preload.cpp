@@ -9,6 +9,7 @@
 #include <cstdarg>
 #include <mutex>
 
+#include "client/os/site_list.h"
 #include "client/preload/code_layout.h"
 #include "client/preload/early_memory.h"
 #include "client/preload/environment.h"
@@ -177,21 +178,30 @@ MaybeFailure attach_when_asked(const Invitation& programs) {
   return failure;
 }
 
+// With its name. If there is none, the name alone.
+std::string_view find_variable(char** environment, std::string_view name) {
+  while (*environment != nullptr && !std::string_view(*environment).starts_with(name)) ++environment;
+  return *environment != nullptr ? *environment : name;
+}
+
 // Runs before libc's own initialisers (-z initfirst), so `environ` is not yet set.
 [[gnu::constructor]] void start(int /*argc*/, char** arguments, char** environment) {
   leave_legacy_layout(arguments, environment);
-  while (*environment != nullptr && !std::string_view(*environment).starts_with(kRunVariable)) ++environment;
-  const auto invitation = *environment != nullptr ? decode_invitation(*environment) : std::nullopt;
+  const std::string_view run_entry = find_variable(environment, kRunVariable);
+  const auto invitation = decode_invitation(run_entry);
   if (!invitation)
     give_up("the preload library works only under `farfence run`: FARFENCE_RUN is missing or damaged");
 
   Dl_info self{};
   dladdr(&kTopPadBytes, &self);
   runs_invitation = *invitation;
-  prepare_for_exec(runs_invitation, *environment, self.dli_fname);
+  prepare_for_exec(runs_invitation, run_entry, self.dli_fname);
   own_attachment = &make_attachment();
   own_attachment->host.notices.enable();
-  if (auto failure = divert_calls(*own_attachment, handle_preloaded_call)) give_up(failure->reason.view());
+  std::string_view site_list = find_variable(environment, kSitesVariable);
+  site_list.remove_prefix(kSitesVariable.size());
+  if (auto failure = divert_calls(*own_attachment, handle_preloaded_call, site_list))
+    give_up(failure->reason.view());
   farfence_process_6.attach_in_run = attach_when_asked;
   if (invitation->hello.spec.heap == channel::Heap::far) {
     start_heap();

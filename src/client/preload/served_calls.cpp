@@ -11,6 +11,7 @@
 
 #include "client/evictor/last_thread.h"
 #include "client/memory/spare_mappings.h"
+#include "client/preload/diverted_calls.h"
 #include "client/preload/exec.h"
 #include "client/preload/fork.h"
 #include "client/preload/identity_calls.h"
@@ -23,15 +24,6 @@
 
 namespace farfence::client {
 namespace {
-
-constexpr std::array kDivertedCalls{
-    SYS_mmap,          SYS_munmap,          SYS_mremap,         SYS_mprotect,
-    SYS_pkey_mprotect, SYS_madvise,         SYS_mlock,          SYS_mlock2,
-    SYS_munlock,       SYS_munlockall,      SYS_mincore,        SYS_clone,
-    SYS_exit,          SYS_rt_sigaction,    SYS_rt_sigprocmask, SYS_execve,
-    SYS_execveat,      SYS_set_robust_list, SYS_unshare,        SYS_close_range,
-    SYS_brk,           SYS_capset,          SYS_clone3,         SYS_mlockall,
-    SYS_chroot,        SYS_pivot_root};
 
 // Without a filter, the call only asks whether the kernel knows the flag.
 bool filters_all_threads(const Arguments& of_seccomp) {
@@ -200,8 +192,8 @@ std::optional<long> handle_call_on_memory(Attachment& attachment, const SystemCa
 
 }  // namespace
 
-MaybeFailure divert_calls(const Attachment& attachment, CallHandler handler) {
-  if (auto failure = detour_libc(kDivertedCalls, handler, handle_robust_operation)) return failure;
+MaybeFailure divert_calls(const Attachment& attachment, CallHandler handler, std::string_view site_list) {
+  if (auto failure = detour_libc(kDivertedCalls, handler, handle_robust_operation, site_list)) return failure;
   serve_trapped_calls(attachment, handler);
   return std::nullopt;
 }

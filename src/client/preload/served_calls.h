@@ -8,7 +8,7 @@
 namespace farfence::client {
 
 // Once, on the first thread. From then on these calls, and brk, go to `handler`.
-MaybeFailure divert_calls(const Attachment& attachment, CallHandler handler);
+MaybeFailure divert_calls(const Attachment& attachment, CallHandler handler, std::string_view site_list);
 
 std::optional<long> handle_system_call(Attachment& attachment, SystemCall& call);
 

@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import sys
+import tempfile
 
 import pytest
 
@@ -82,3 +83,16 @@ def test_a_small_process_keeps_its_run_open(cluster):
     assert run_in_top(cluster, "detached")["processes"] == 1
     script.stdin.close()
     wait_until(lambda: not run_in_top(cluster, "detached"))
+
+
+@needs_root
+def test_an_ordinary_users_script_has_no_filter_but_its_large_program_has(cluster):
+    show = "grep -e NoNewPrivs -e Seccomp: /proc/self/status"
+    large = f"import os; heap = b'1' * {32 * MiB}; os.system({show!r})"
+    script = ["sh", "-c", f'{show}; /usr/bin/python3 -Sc "{large}"']
+    with tempfile.TemporaryDirectory() as directory:  # That user may not be able to read the build.
+        os.chmod(directory, 0o755)
+        library = shutil.copy(BUILD / "lib/libfarfence-preload.so", directory)
+        invitation = cluster.run(["printenv", "FARFENCE_RUN"], limit="8M", **LATE).stdout.strip()
+        result = execute(script, user="nobody", env={"LD_PRELOAD": library, "FARFENCE_RUN": invitation})
+    assert result.stdout == execute(show.split()).stdout + "NoNewPrivs:\t1\nSeccomp:\t2\n"
