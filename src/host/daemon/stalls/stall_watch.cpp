@@ -58,6 +58,7 @@ void StallWatch::Saturation::add(const Saturation& other) {
 }
 
 Instant StallWatch::tick(Instant now) {
+  if (idle_cores_.measured_at() == Instant{}) idle_cores_.measure(now);
   const bool is_busy = count_unread_reports(now);
   if (now - period_began_ >= kPeriod) close_period(now);
   return now + (is_busy ? kCountEvery : kCountWhenIdleEvery);
@@ -126,9 +127,8 @@ void StallWatch::close_period(Instant now) {
   Period period{.seconds = to_seconds(now - std::exchange(period_began_, now)),
                 .runs = use_since_last_period()};
   const double link_rate = caller_.gauge().rate();
-  const bool measured_before = idle_cores_.measured_at() != Instant{};
   const double idle = idle_cores_.measure(now) / cores_in_reach();
-  if (measured_before) period.saturation.cores = std::clamp(1 - idle, 0.0, 1.0) * period.seconds;
+  period.saturation.cores = std::clamp(1 - idle, 0.0, 1.0) * period.seconds;
 
   const std::lock_guard lock(mutex_);
   for (const auto& [token, use] : period.runs) {
