@@ -77,8 +77,9 @@ TEST(Readers, AQuietHostDoesNotWaitBehindAFlood) {
   std::atomic<uint64_t> quiet_hosts_place = 0;
   Crowding crowding;
   const Event count_changed;
+  Saturation saturation;
   const Readers readers({Traffic::urgent, "reader", Precedence::ordinary, 1}, *listener, crowding,
-                        count_changed,
+                        count_changed, saturation,
                         [&](net::ListenerPort&, const net::Request& request, Traffic, Instant) {
                           ++served;
                           if (wire::header_of(request.message).id == 0) quiet_hosts_place = served.load();
