@@ -24,7 +24,6 @@ constexpr uint8_t kExpectedByScan = 3;
 void Replacement::admit(Page page, bool missed) {
   notice_scout(page);
   loop_credit_ = std::max(loop_credit_ - kDebitPerMiss, -64 * kDebitPerMiss);
-  ++admitted_since_eviction_;
   const Place from = queues_.place_of(page);
   if (from == Place::ghost) {
     queues_.move(page, Place::main, ghosts_.on_return(page, resident()));
@@ -32,9 +31,7 @@ void Replacement::admit(Page page, bool missed) {
     queues_.move(page, Place::main, queues_.note_on(page));
   } else if (skips_probation() ? dice_.below(8) != 0 : dice_.below(kTrickle) == 0) {
     queues_.move(page, Place::main);
-    // As when probation overflows: while there is room, the hottest pages come first.
-    if (missed && admitted_since_eviction_ > 2 * eviction_slack(resident()))
-      queues_.shuffle_newest(Place::main, dice_);
+    if (missed) queues_.shuffle_newest(Place::main, dice_);  // As in put_on_probation.
   } else {
     put_on_probation(page, missed);
   }
@@ -172,7 +169,6 @@ Page Replacement::evict_spent() {
 }
 
 Page Replacement::evict_reusable() {
-  admitted_since_eviction_ = 0;
   const bool from_main =
       queues_.size(Place::probation) <= probation_length() && queues_.size(Place::main) > 0;
   Page page = queues_.oldest(from_main ? Place::main : Place::probation);

@@ -62,7 +62,6 @@ class Replacement {
   PageQueues& queues_;
   Dice& dice_;
   Ghosts ghosts_;
-  uint64_t admitted_since_eviction_ = 0;  // Of a page that may be used again.
   std::optional<Scout> scout_;
   int64_t loops_ = 0;        // Scouts that have come back, one after another.
   int64_t loop_credit_ = 0;  // Lets a loop displace other pages, for as long as none of them is missed.
