@@ -58,6 +58,9 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [benefit](benefit.md) | A job takes a service's frames only for a measured gain |
 | [waits](waits.md) | Where a miss's time goes, and who is to blame |
 | [explain](explain.md) | What `explain` shows at the quota |
+| [turns](turns.md) | Jobs that thrash together take turns |
+| [settling](settling.md) | How long quotas take to settle in a cache of 24 GiB |
+| [explain](explain.md) | What `explain` shows at the quota, and how good its advice is |
 | [owners](owners.md) | One process owns a run's reservation |
 | [shrinking](shrinking.md) | How neighbours hand frames to a new reservation |
 | [debts](debts.md) | Pages that arrive without a frame are their own run's debt |

@@ -64,12 +64,34 @@ Any user may state the latency class, so we kept the floor.
 
 - Raising a service's quota to its resident pages before any job got a spare frame changed nothing in any scene. An unprobed page is already presumed to return, so the service bids highest. We took it out.
 - Trusting reserved services in the same way failed three fault tests on real daemons. One that filled its reservation claimed frames beyond it at an unreserved neighbour's cost, and another overfilled the cache by displacing a stopped job.
-  The trust and the displacing are now for services with no reservation.
+  Trust in new memory, and the displacing, are now for services with no reservation.
+
+## Wider scenes found three more holes
+
+Those scenes had one kind of service, and three jobs at most. `varied` also draws how a service reads, its pace over a factor of 16, a small reservation, and up to eight jobs with threads, workers or buffers.
+In 8 of its first 32 scenes the service missed over 5% in some second. The rule had bound only floors, so we made it bind every way in which a job comes by a frame.
+
+Simulated, 128 MiB, seeds 2 to 4, `--pace 0.5 --settle 20 --seconds 40`. Each row leaves one part out, by switches that were not committed.
+
+| | Scenes over 5%, of 24 | Worst second, % |
+|---|--:|--:|
+| Before | 7 | 95 |
+| **Now** | 0 | Under 5 |
+| A job's proof may rest on pages that are only presumed to be used | 1 | 9.7 |
+| Trades and spare frames go by speed alone | 2 | 31 |
+| A reserved service's buffers do not count, and it gets the trial for scans | 5 | 95 |
+
+- **Presumption.** An unprobed page is presumed to return, which protects services. It also gave a job that had just forked a steep curve, and so a whole share for ten seconds. A job's proof now comes from a second curve, which presumes nothing.
+  That curve also counts the pages that it reads ahead, so a job that is mostly a scan proves little, whether or not it is called one.
+- **Trades.** A graph service with a few thousand touches a second was slowed by 2% at 16% misses, so a job that gained 5% outbid it. Its p99 was ruined all the same. Whether a service uses a frame is now judged by its share of misses, and no price buys such a frame.
+  In `gainers` only the last row changed: the loop misses 70% instead of 37%, and the mostly cold service 0.3% instead of 1.4%.
+- **Buffers.** They now count for any service that has lately freed memory. One that only fills its reservation still claims nothing beyond it.
+
+Seeds 11 to 14, which we had not looked at, gave 32 scenes with a worst second of 4.2%, and at most three reversals of a quota. Seeds 5 and 6 had one scene at 5.2%.
+On real daemons, on an overloaded machine, eight scenes gave 0.3 to 2.6%, and one 6.7%. That service had started after its six jobs, and we did not trace it.
 
 ## What remains
 
-- No shape's rule could be deleted, except that an unreserved service gets no trial. The others also protect programs that state no class, and those gain nothing from this change.
-- No quota reversed once the `gainers` had settled. But frames that no quota needs are still not held: in one shuffled scene, a tenth of the cache went back and forth between a job and
-  four workers with buffers, 39 times in a minute, at no cost to their hits. That seed's worst had been 33 before.
-- If the host lacks the memory to displace a stopped job, the service stays short, and `status` does not say so.
-- A service of the latency class that only sweeps memory that fits now keeps it.
+- The gauge still tells scans, filling and idleness apart, and the ledger ranks by that. Those act within a tick, where a measured gain takes seconds, and they protect programs that state no class.
+- Frames that no quota needs are still not held. They changed hands up to 8 times in 40 s of those scenes, against 25 before.
+- A service of the latency class that only sweeps memory that fits keeps it.

@@ -18,3 +18,19 @@ Interpolating at the quota would have mended the graphs, but neither the scan no
 controller's curve would have changed its decisions, which were not at fault. So the marked row is now the counted
 figure, and the other rows are moved to meet it. Its agreement is therefore by construction, and says nothing of the
 estimates at other sizes. `farfence bench quotas` judges those.
+
+## Advice
+
+The reservation for a slowdown is read off the same curve, so the slowdown has to be true. The daemon times only part of a miss. We ran a program of 128 MiB with skewed reads under several limits,
+once each on ten cores of an AMD guest. Its real wait was about three times the timed one if it slept, and under twice if it spun. These estimates used twice for both:
+
+| Limit, MiB | Spinning: real | Estimate | Sleeping: real | Estimate |
+|--:|--:|--:|--:|--:|
+| 120 | 1.36 | 1.31 | 1.91 | 1.36 |
+| 96 | 1.77 | 1.95 | 2.56 | 2.35 |
+| 64 | 2.36 | 2.09 | 4.06 | 2.27 |
+| 32 | 3.05 | 2.89 | 5.65 | 3.39 |
+
+So services now count twice, and jobs three times. From the spinning run at 64 MiB, the advice for 1.5 was 99 MiB, where about 112 was right. That is why the recipe asks again at the advised size.
+
+A run that has never been short of frames is not probed, so its curve is pure presumption. `explain` says so instead of advising. An ended run's curve is the sum over its epochs, since its last seconds are seldom typical.

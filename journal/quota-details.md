@@ -23,7 +23,7 @@ These are the rules and constants of 0.4.0 that are too fine for [the manual](..
 
 While the cache is full and a process holds more than its reservation, probes come at 0.2% of its touch rate, or 1% of its miss rate if that is more, and at least 4 a second.
 Otherwise they add 1% to its misses, so a program that fits pays nothing. To find out whether a process that fits is a scan, 2 MiB that it wrote in order is evicted once.
-Once 24 of those pages have missed, the rest are fetched unasked. That is repeated only after it has filled more, and at most once a minute. A service with no reservation is spared it.
+Once 24 of those pages have missed, the rest are fetched unasked. That is repeated only after it has filled more, and at most once a minute. A service is spared it.
 
 ## Replacement and read-ahead
 
@@ -47,4 +47,4 @@ The policy keeps two bytes for each page touched, 4 to 12 more for each resident
 ## Measuring the controller
 
 `farfence bench quotas CASE...` runs real processes on a cluster of its own, and `build/tests/cache-sim` runs the same cases in simulation. The cases are
-`scans`, `hog`, `shapes`, `shuffled`, `gainers`, `twins`, `steady`, `swinging`, `splits`, `curves` and `replacement`. [quota-figures.md](quota-figures.md) has figures from 0.1.0.
+`scans`, `hog`, `shapes`, `shuffled`, `varied`, `gainers`, `turns`, `settling`, `twins`, `steady`, `swinging`, `splits`, `curves` and `replacement`. [quota-figures.md](quota-figures.md) has figures from 0.1.0.
