@@ -41,7 +41,9 @@ class Crowding {
     for (std::atomic<uint64_t>& word : threads_) threads += std::popcount(word.exchange(0));
     const double rate = faults_.exchange(0) / to_seconds(length);
     const double spinners = std::min(threads, rate * to_seconds(kSpinForEachFault));
-    const bool slows_flushes = assistants_ >= kManyAssistants && threads > kMostSpinnersAmongFlushes;
+    if (assistants_ < kManyAssistants) few_assistants_at_ = now;
+    const bool slows_flushes =
+        now - few_assistants_at_.load() > kMemory && threads > kMostSpinnersAmongFlushes;
     if (slows_flushes || spinners + rate * to_seconds(kWorkForEachFault) > cores_)
       crowded_until_ = now + kMemory;
   }
@@ -49,6 +51,7 @@ class Crowding {
   const unsigned cores_;
   const std::atomic<uint32_t>& assistants_;
   std::atomic<Instant> since_{};
+  std::atomic<Instant> few_assistants_at_{};  // Any hitch may start some, which soon end.
   std::atomic<Instant> crowded_until_{};
   std::atomic<unsigned> faults_ = 0;
   std::array<std::atomic<uint64_t>, 4> threads_{};  // A bit for each that has faulted in this window.
