@@ -55,7 +55,8 @@ typedef struct farfence_options {
   uint64_t limit_bytes;        /* The most cache to use. */
   uint64_t commit_limit_bytes; /* The most far memory to commit. */
   farfence_class run_class;
-  uint64_t copies; /* How many failure domains keep each page: 2, the default, or 3. */
+  uint64_t copies;             /* How many failure domains keep each page: 2, the default, or 3. */
+  uint64_t reserve_room_bytes; /* Far memory whose room on donors no neighbour can take. */
 } farfence_options;
 
 /* Joins the host daemon, and returns once the reservation is in hand. `options` may be NULL.

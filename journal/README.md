@@ -104,6 +104,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [replicas](replicas.md) | Two copies, no coordinator, and one repair operation |
 | [scatter](scatter.md) | Copies are scattered over all donors |
 | [groups](groups.md) | Each process lives on few pairs of donors |
+| [reserved-room](reserved-room.md) | A run reserves donors' room as a number, not as copies |
 | [fleet-table](fleet-table.md) | Donors share one table, and one function gives its room |
 | [rebalancing](rebalancing.md) | Hosts place and move copies without agreeing |
 | [named-losses](named-losses.md) | A damaged page or a forgotten host puts only its own copies in doubt |

@@ -47,8 +47,18 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "A host has too little cache for all its reservations"}
+      - alert: FarfenceRoomUnreserved
+        expr: farfence_problem{code="ROOM_UNRESERVED"}
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The donors lack room for a configured reservation"}
 
       # Without capacity or replicas, allocations are refused.
+      - alert: FarfenceRoomLow
+        expr: farfence_problem{code="ROOM_LOW"}
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Less than a tenth of the room for batch work is left"}
       - alert: FarfenceAllocationsRefused
         expr: increase(farfence_host_refusals_total{cause=~"capacity|replicas"}[5m]) > 0
         labels: {severity: warning}

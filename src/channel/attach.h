@@ -61,7 +61,8 @@ struct RunSpec {
   uint64_t compress = 0;                // Nonzero: its pages are compressed before they are sealed.
   uint64_t attaches_late = 0;           // Nonzero: a process attaches only once it needs far memory.
   Commit commit = Commit::unstated;     // The host's default.
-  Spare<32> spare{};
+  uint64_t reserve_room_bytes = 0;      // On donors.
+  Spare<24> spare{};
 
   [[nodiscard]] size_t copies_wanted() const { return copies != 0 ? copies : kLeastCopies; }
   [[nodiscard]] bool is_latency_class() const {

@@ -36,7 +36,8 @@ MaybeFailure attach_with(std::string_view stated) {
                               .limit_bytes = options.limit_bytes,
                               .commit_limit_bytes = options.commit_limit_bytes,
                               .run_class = run_class,
-                              .copies = options.copies};
+                              .copies = options.copies,
+                              .reserve_room_bytes = options.reserve_room_bytes};
   if (auto failure = invitation.make(path != nullptr ? path : channel::kDefaultSocketPath, spec))
     return failure;
   const auto attach_in_run = farfence_process_6.attach_in_run;

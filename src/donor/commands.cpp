@@ -18,6 +18,8 @@ Json describe(const HostReport& host, Instant now) {
           {"ended", host.ended},
           {"copies", host.copies},
           {"committed_bytes", host.copies * kExtentBytes},
+          {"reserved_bytes", host.reserved.extents * kExtentBytes},
+          {"reserved_three_copy_bytes", host.reserved.thirds * kExtentBytes},
           {"seconds_since_heard", host.heard ? Json(std::max(0.0, to_seconds(now - *host.heard))) : Json()}};
 }
 

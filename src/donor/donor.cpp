@@ -156,6 +156,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
     progress_.note(caller, beat->unsafe_extents, beat->copies_repaired, exchange.now, beat->missing_thirds);
     if (beat->awaits_donor != 0) progress_.note_waiting(caller, exchange.now);
     others = demand_.note(caller, *beat);
+    if (beat->extents != wire::kNotCounted) reservations_.note(caller, exchange.header.id, beat->reserved);
     directory_.on_introduction(beat->other_donor);
   } else if (beat->role == wire::Role::donor) {
     directory_.on_heartbeat({address, beat->name}, beat->row_version, exchange.now);
@@ -174,6 +175,10 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
   info.callers_rescues = store_.rescues_entered(caller);
   info.losses = store_.losses(caller);
   info.others_extents = others.committed;
+  const Reservations::Shares reserved = reservations_.of(caller);
+  info.callers_reserved = reserved.own;
+  info.others_reserved = reserved.others;
+  info.others_largest = demand_.largest_beside(caller);
   info.others_unsafe_extents = others.unsafe;
   info.others_thirds = others.thirds;
   exchange.wants_tick = directory_.next_due() <= exchange.now;
@@ -213,7 +218,10 @@ Status Donor::serve_grant(Exchange& exchange) {
       drains != 0 && drains != grant->drains_heard && grant->ceiling_millionths < wire::kFullCeiling) {
     for (wire::GrantItem& item : items) item.status = Status::drain_unheard;
   } else {
-    frees_.grant(exchange.request.caller, exchange.header, *grant, items);
+    const CallerId& caller = exchange.request.caller;
+    reservations_.grant(caller, *grant, [&](const wire::Grant& terms) {
+      frees_.grant(caller, exchange.header, terms, items);
+    });
   }
   grants_refused_ += count_with(items, Status::no_room);
   return exchange.send(exchange.begin_reply(items.size()).put_all<wire::GrantItem>(items));
@@ -407,6 +415,7 @@ void Donor::review_ended_boots(Instant now) {
   uint32_t kept = 0;
   for (const OwnerSummary& owner : owners) {
     if (!ended.contains(owner.id)) continue;
+    if (is_silent(owner.id, now)) reservations_.forget(owner.id);
     const bool goes = (owner.copies == 0 || config_.frees_ended_boots) && is_silent(owner.id, now);
     if (!goes || !forget_host(owner.id, now)) {
       kept += owner.copies;
@@ -431,6 +440,7 @@ DonorReport Donor::report() const {
   for (const OwnerSummary& owner : owners) {
     HostReport& host = report.hosts.emplace_back(HostReport{
         .id = owner.id, .name = owner.name, .copies = owner.copies, .ended = ended.contains(owner.id)});
+    host.reserved = owner.reserved;
     if (const auto seen = sightings_.find(owner.id)) {
       host.address = seen->address;
       host.heard = seen->at;
@@ -456,6 +466,7 @@ bool Donor::forget_host(const CallerId& id, Instant now) {
   sightings_.forget(id);
   progress_.forget(id, now);
   demand_.forget(id);
+  reservations_.forget(id);
   frees_.forget(id);
   return true;
 }

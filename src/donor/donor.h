@@ -6,6 +6,7 @@
 #include "donor/frees.h"
 #include "donor/refused_hosts.h"
 #include "donor/rescuer.h"
+#include "donor/reservations.h"
 #include "donor/saturation.h"
 #include "donor/sightings.h"
 
@@ -34,6 +35,7 @@ struct HostReport {
   bool ended = false;  // See ended_boots_among.
   Address address;
   std::optional<Instant> heard;  // Like the address, only if it has been heard since this process started.
+  wire::Reserved reserved;
 };
 
 struct DonorReport {
@@ -126,6 +128,7 @@ class Donor {
   Sightings sightings_;
   RefusedHosts refused_hosts_;
   Demand demand_;
+  Reservations reservations_{store_};
   HostProgress progress_;
   Taker taker_{config_.failure_domain, store_, progress_, syncer_};
   Rescuer rescuer_{config_.failure_domain, config_.address, store_, directory_, progress_, syncer_};

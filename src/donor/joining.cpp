@@ -8,10 +8,11 @@ Status join_host(Store& store, const CallerId& host, const wire::Heartbeat& beat
                  bool may_run) {
   if (incarnation > UINT32_MAX) return Status::malformed;
   if (store.joined(host, incarnation)) return Status::ok;
-  const OwnerState next{.name = beat.name,
-                        .incarnation = static_cast<uint32_t>(incarnation),
-                        .home = static_cast<decltype(OwnerState::home)>(beat.home)};
+  OwnerState next{.name = beat.name,
+                  .incarnation = static_cast<uint32_t>(incarnation),
+                  .home = static_cast<decltype(OwnerState::home)>(beat.home)};
   return store.revise_owner(host, [&](const std::optional<OwnerSummary>& known) -> Store::Revision {
+    if (known) next.reserved = known->reserved;
     if (!known || known->incarnation == 0) return next;
     if (incarnation < known->incarnation) return tl::unexpected(Status::not_joined);
     if (may_run && known->home != next.home) return tl::unexpected(Status::other_home);

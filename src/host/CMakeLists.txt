@@ -15,6 +15,8 @@ add_library(farfence_pager STATIC
   fleet/placement.cpp
   fleet/placer.cpp
   fleet/process_groups.cpp
+  fleet/reservations.cpp
+  fleet/room_claim.cpp
   fleet/trials.cpp
   link/link_scheduler.cpp
   link/reply_joiner.cpp
@@ -98,6 +100,7 @@ add_library(farfence_host STATIC
   daemon/processes/processes_restore.cpp
   daemon/processes/recorded_runs.cpp
   daemon/processes/run_members.cpp
+  daemon/processes/run_rooms.cpp
   daemon/processes/runs.cpp
   daemon/processes/served_process.cpp
   daemon/processes/unserved_arenas.cpp

@@ -187,6 +187,56 @@ double level_within(const FleetTable& table, double fill) {
   return fits;
 }
 
+// For the latency class, if nothing were reserved. `useful` is without growing donors.
+Ceiling safe_ceiling(const FleetTable& useful) {
+  const uint32_t largest_size = largest_useful_size(useful);
+  const FleetTable counted = cut_down_to(useful, largest_size);
+  return {static_cast<uint32_t>(level_within(counted, safe_fill(counted)) * wire::kFullCeiling),
+          largest_size};
+}
+
+// The room under `high` that is left once every donor is filled to `low`.
+struct RoomBetween {
+  RoomBetween(const FleetTable& table, Ceiling low, Ceiling high) {
+    std::vector<std::pair<uint32_t, uint64_t>> by_domain;
+    by_domain.reserve(table.donors.size());
+    for (const Donor& donor : table.donors) {
+      const uint64_t taken = std::max<uint64_t>(donor.copies, low.extents_of(donor.capacity));
+      const uint64_t allowed = high.extents_of(donor.capacity);
+      if (donor.stays() && allowed > taken) by_domain.emplace_back(donor.domain, allowed - taken);
+    }
+    std::ranges::sort(by_domain);
+    for (auto next = by_domain.begin(); next != by_domain.end();) {
+      uint64_t room = 0;
+      for (const uint32_t domain = next->first; next != by_domain.end() && next->first == domain; ++next)
+        room += next->second;
+      total += room;
+      second = std::max(second, std::min(room, most));
+      most = std::max(most, room);
+    }
+  }
+
+  // A domain takes only one copy of each extent.
+  [[nodiscard]] bool holds(const wire::Reserved& wanted) const {
+    return total >= wanted.copies() && total - most >= wanted.extents + wanted.thirds &&
+           total - most - second >= wanted.thirds;
+  }
+
+  uint64_t total = 0;
+  uint64_t most = 0;  // These two are of single domains.
+  uint64_t second = 0;
+};
+
+Ceiling below_reserved(const FleetTable& table, Ceiling safe) {
+  if (table.reserved.extents == 0) return safe;
+  Ceiling fits(0, safe.largest_size);
+  for (uint32_t too_high = safe.millionths; too_high - fits.millionths > 1;) {
+    const Ceiling middle((fits.millionths + too_high) / 2, safe.largest_size);
+    (RoomBetween(table, middle, safe).holds(table.reserved) ? fits.millionths : too_high) = middle.millionths;
+  }
+  return fits;
+}
+
 // A donor that is leaving has no room, but its copies still need partners.
 FleetTable without_leaving_room(FleetTable table) {
   for (Donor& donor : table.donors) donor.capacity *= donor.stays() ? 1 : 0;
@@ -250,10 +300,21 @@ Room Room::at_its_best() const {
 Ceiling Room::ceiling(Claim claim) const {
   if (claim == Claim::repair) return wire::kFullCeiling;
   const FleetTable useful = without_growing_donors(table_);
-  const uint32_t largest_size = largest_useful_size(useful);
-  const FleetTable counted = cut_down_to(useful, largest_size);
-  const double part = level_within(counted, safe_fill(counted)) * (claim == Claim::batch ? kBatchShare : 1);
-  return {static_cast<uint32_t>(part * wire::kFullCeiling), largest_size};
+  Ceiling ceiling = below_reserved(useful, safe_ceiling(useful));
+  if (claim == Claim::batch)
+    ceiling.millionths = static_cast<uint32_t>(std::ceil(ceiling.millionths * kBatchShare));
+  return ceiling;
+}
+
+uint64_t Room::extents_left(Claim claim) const {
+  const RoomBetween room(without_growing_donors(table_), 0, ceiling(claim));
+  const uint64_t fit = std::min(room.total / kLeastCopies, room.total - room.most);
+  return static_cast<uint64_t>(std::clamp(room_for_partners(), 0.0, static_cast<double>(fit)));
+}
+
+bool Room::holds_reserved() const {
+  const FleetTable useful = without_growing_donors(table_);
+  return RoomBetween(useful, 0, safe_ceiling(useful)).holds(table_.reserved);
 }
 
 uint64_t Room::extents_admitted() const {
@@ -269,17 +330,21 @@ uint64_t Room::excess() const {
   return extents - std::min(extents, extents_admitted());
 }
 
-bool Room::has_room_for_partners() const {
+bool Room::has_room_for_partners() const { return room_for_partners() >= 0; }
+
+double Room::room_for_partners() const {
   const Domains all(without_growing_donors(table_),
                     [](const Donor& donor) { return donor.health != Health::gone && donor.capacity != 0; });
   const std::vector<Domain>& domains = all.widest_first;
-  return std::ranges::all_of(domains, [&](const Domain& own) {
+  double least = all.capacity;
+  for (const Domain& own : domains) {
     double room = all.capacity - own.capacity;
     // Of two domains, either shows how much the other must hold, also after the loss of its largest donor.
     const Domain& other = &own == &domains.front() ? domains.back() : domains.front();
     if (domains.size() == 2 && other.largest < other.capacity) room -= other.largest;
-    return own.copies <= room;
-  });
+    least = std::min(least, room - own.copies);
+  }
+  return least - static_cast<double>(table_.reserved.extents);
 }
 
 // All the extents must fit, and so must those with three copies alone.

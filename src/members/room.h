@@ -19,7 +19,8 @@ struct Ceiling {
   [[nodiscard]] uint32_t extents_of(uint32_t capacity) const;
 
   uint32_t millionths;
-  uint32_t largest_size;  // In extents. A donor's room beyond this does not count.
+  uint32_t largest_size;                 // In extents. A donor's room beyond this does not count.
+  uint64_t reserved_heard = UINT64_MAX;  // See wire::Grant. Moves and repairs take no reserved room away.
 };
 
 // Why some extents could not have their copies.
@@ -47,8 +48,13 @@ class Room {
   [[nodiscard]] Room at_its_best() const;
 
   // The part of each donor that this claim may fill. Repair may fill it all; the others leave room to absorb
-  // the largest donor or domain; batch work also leaves the last tenth to the latency class.
+  // the largest donor or domain, and what is reserved; batch work also leaves the last tenth to the latency
+  // class.
   [[nodiscard]] Ceiling ceiling(Claim claim) const;
+  // How many more extents of two copies fit under that ceiling, as the donors are filled now.
+  [[nodiscard]] uint64_t extents_left(Claim claim) const;
+  // Whether all that is reserved fits under the ceiling that the latency class would otherwise have.
+  [[nodiscard]] bool holds_reserved() const;
   // How many extents of two copies the latency class's ceiling admits to a fleet that is evenly filled.
   [[nodiscard]] uint64_t extents_admitted() const;
   // How many more than that are committed. One of three copies counts as one and a half.
@@ -66,6 +72,9 @@ class Room {
   [[nodiscard]] Bearable bearable_loss() const;
 
  private:
+  // For how many more extents. Negative if it falls short.
+  [[nodiscard]] double room_for_partners() const;
+
   FleetTable table_;
 };
 

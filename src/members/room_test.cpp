@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <map>
 #include <random>
 
 namespace farfence {
@@ -77,6 +78,47 @@ TEST(Room, AFullFleetBearsTheLossThatItKeptRoomFor) {
 TEST(Room, TwoDomainsCannotSpareOne) {
   EXPECT_EQ(Room(racks(2, 1, 10)).bearable_loss(), Bearable::nothing);
   EXPECT_EQ(Room(racks(2, 2, 10)).bearable_loss(), Bearable::donor);
+}
+
+// Each copy goes to the donor with most room, in the domain with most.
+bool add_extent(FleetTable& table, Ceiling ceiling) {
+  std::map<uint32_t, uint64_t> by_domain;
+  const auto room_on = [&](const FleetTable::Donor& donor) {
+    return std::max<uint64_t>(ceiling.extents_of(donor.capacity), donor.copies) - donor.copies;
+  };
+  for (const FleetTable::Donor& donor : table.donors) by_domain[donor.domain] += room_on(donor);
+  FleetTable after = table;
+  for (size_t copy = 0; copy < kLeastCopies; ++copy) {
+    const auto best = std::ranges::max_element(after.donors, {}, [&](const FleetTable::Donor& donor) {
+      return std::pair(by_domain[donor.domain], room_on(donor));
+    });
+    if (std::exchange(by_domain[best->domain], 0) == 0) return false;
+    ++best->copies;
+  }
+  table = after;
+  return true;
+}
+
+TEST(ReservedRoom, FitsOnceOthersHaveFilledTheirCeiling) {
+  std::mt19937_64 random(1);
+  int held = 0;
+  for (int trial = 0; trial < 300; ++trial) {
+    FleetTable table;
+    const uint64_t domains = 2 + random() % 8;
+    for (uint64_t left = 2 + random() % 12; left != 0; --left)
+      table.donors.push_back({.domain = static_cast<uint32_t>(left % domains),
+                              .capacity = 30 + random() % 30,
+                              .copies = random() % 15});
+    const Ceiling usual = Room(table).ceiling(Claim::latency);
+    table.reserve({.extents = 1 + random() % 60});
+    if (!Room(table).holds_reserved()) continue;
+    ++held;
+    while (add_extent(table, Room(table).ceiling(Claim::latency))) continue;
+    ASSERT_EQ(Room(table).extents_left(Claim::latency), 0) << trial;
+    for (uint64_t left = table.reserved.extents; left != 0; --left)
+      ASSERT_TRUE(add_extent(table, usual)) << trial;
+  }
+  EXPECT_GT(held, 100);
 }
 
 }  // namespace

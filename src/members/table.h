@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "base/geometry.h"
+#include "wire/reserved.h"
 
 namespace farfence {
 
@@ -33,12 +33,24 @@ struct FleetTable {
     extents += more_extents;
     thirds += more_extents * (copies - kLeastCopies);
   }
+  void reserve(const wire::Reserved& more) {
+    extents += more.extents;
+    thirds += more.thirds;
+    reserved += more;
+  }
+  void unreserve(wire::Reserved part) {
+    part = {std::min(part.extents, reserved.extents), std::min(part.thirds, reserved.thirds)};
+    extents -= part.extents;
+    thirds -= part.thirds;
+    reserved -= part;
+  }
   [[nodiscard]] uint64_t copies_wanted() const { return kLeastCopies * extents + thirds; }
 
   std::vector<Donor> donors;
-  uint64_t extents = 0;                // That hosts have committed, whether or not their copies exist.
+  uint64_t extents = 0;                // Committed or reserved, whether or not their copies exist.
   bool keeps_room_for_domain = false;  // Otherwise for one donor.
   uint64_t thirds = 0;                 // How many of the extents should have a third copy.
+  wire::Reserved reserved;             // The part of those two that is only reserved.
 };
 
 }  // namespace farfence

@@ -43,6 +43,9 @@ struct Grant {
   // DonorInfo::drains, as the host last heard it. The ceiling must allow for every drain, so unless this
   // matches, only repairs are granted.
   uint64_t drains_heard = 0;
+  // Reserved::for_each_of_two, of what the ceiling leaves to other hosts. If they have reserved more since,
+  // the donor keeps the difference free.
+  uint64_t reserved_heard = UINT64_MAX;
 };
 
 // Clones that are *read-only* take the room of one copy between them.

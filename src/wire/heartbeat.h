@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "base/time.h"
 #include "wire/losses.h"
+#include "wire/reserved.h"
 #include "wire/transport.h"
 
 namespace farfence::wire {
@@ -18,6 +19,17 @@ inline constexpr Duration kHostAwayAfter = 10s;
 enum class Role : uint32_t { host, donor };
 
 inline constexpr uint64_t kNotCounted = UINT32_MAX;
+
+// The run that has most of a host's room, committed or reserved. Only people read it.
+struct Holder {
+  using Text = FixedText<32>;
+
+  uint64_t extents = 0;
+  Text run;
+  Text host;
+};
+inline constexpr size_t kHoldersNamed = 3;
+using Holders = std::array<Holder, kHoldersNamed>;  // The largest first.
 
 // Joins the caller to the donor, and proves the donor alive.
 struct Heartbeat {
@@ -37,6 +49,8 @@ struct Heartbeat {
   uint64_t awaits_donor = 0;    // Hosts: not zero while repairs are put off for a donor that is to be back.
   uint64_t thirds = 0;          // Hosts: how many of `extents` should have a third copy,
   uint64_t missing_thirds = 0;  // and how many of those lack three complete ones.
+  Reserved reserved;            // Hosts: beyond `extents`. It counts only if they do.
+  Holder largest;               // Hosts.
 };
 
 struct Farewell {
@@ -69,6 +83,9 @@ struct DonorInfo {
   uint64_t drains = 0;                 // A digest of the donors that drain, by its table. Zero if none does.
   uint64_t others_unsafe_extents = 0;  // As others_extents.
   uint64_t others_thirds = 0;          // Likewise.
+  Reserved others_reserved;
+  Reserved callers_reserved;
+  Holders others_largest{};
 };
 
 constexpr uint32_t digest_of(std::string_view failure_domain) {

@@ -4,6 +4,7 @@
 #include "sim/forgery.h"
 #include "sim/mischief.h"
 #include "sim/model/program.h"
+#include "sim/reserved_room.h"
 #include "sim/siege.h"
 
 namespace farfence::sim {
@@ -22,6 +23,8 @@ class Scenario {
   void run() {
     if (world_.is_besieged) {
       Siege(world_, mischief_).run();
+    } else if (world_.reserves_room) {
+      keep_reserved_room(world_, mischief_);
     } else if (world_.has_forger) {
       live_with_a_forger(world_, mischief_);
     } else if (stage_.has_third_copies && world_.is_roomy && stage_.dice.chance(0.4)) {

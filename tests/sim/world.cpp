@@ -8,11 +8,12 @@ World::World(uint64_t seed, Tally& tally)
     : stage(seed, tally),
       is_besieged(seed % kFirstWithThree >= kFirstSiege && seed % kFirstWithThree < kFirstForgery),
       has_forger(seed % kFirstWithThree >= kFirstForgery),
-      is_tight(stage.dice.chance(seed % kFirstSiege >= kFirstTouch ? 0.5 : 0.25)) {
+      reserves_room(seed >= kFirstReservation),
+      is_tight(reserves_room || stage.dice.chance(seed % kFirstSiege >= kFirstTouch ? 0.5 : 0.25)) {
   stage.commits_on_touch = seed % kFirstSiege >= kFirstTouch;
   promises.room_is_scarce = is_tight || is_besieged;
   stage.network.conditions.latency = stage.dice.chance(0.8) ? 5us : stage.draw(20us, 3ms);
-  stage.has_third_copies = seed >= kFirstWithThree;
+  stage.has_third_copies = reserves_room ? seed % 5 == 0 : seed >= kFirstWithThree;
   const uint32_t donor_count = stage.between(3, is_besieged || stage.has_third_copies ? 7 : 5);
   const uint32_t domains =
       stage.dice.chance(is_besieged ? 0.5 : 0.7)
@@ -21,14 +22,16 @@ World::World(uint64_t seed, Tally& tally)
   is_roomy = !is_tight && domains >= 3 && stage.network.conditions.latency == 5us;
   for (NodeId id = 0; id < donor_count; ++id) add_donor(id, id % domains);
   stage.schedule.run_for(stage.draw(1ms, 100ms));
-  for (uint32_t left = stage.between(1, 2); left > 0; --left) {
+  for (uint32_t left = reserves_room ? 2 : stage.between(1, 2); left > 0; --left) {
     HostNode& host = hosts.emplace_back(stage, promises, donors.size() + hosts.size());
-    for (uint32_t launches = stage.between(1, 2); launches > 0; --launches) host.launch();
+    for (uint32_t launches = reserves_room ? 0 : stage.between(1, 2); launches > 0; --launches) host.launch();
   }
+  if (reserves_room) hosts.front().launch();
 }
 
 void World::add_donor(NodeId id, uint32_t domain) {
-  const DonorNode::Plan plan{id, domain, is_tight ? stage.between(4, 12) : kLargestCapacity};
+  const DonorNode::Plan plan{id, domain,
+                             is_tight ? stage.between(reserves_room ? 8 : 4, 12) : kLargestCapacity};
   stage.trace("donor{} is in domain {} and lends {} extents", id, plan.domain, plan.capacity_extents);
   donors.emplace_back(stage, plan, [this](const wire::Header& header, wire::Reader request) {
     promises.after_request(header, request);

@@ -11,6 +11,8 @@ inline constexpr uint64_t kFirstForgery = 2'000'000'000;  // From here on, a don
 inline constexpr uint64_t kFirstWithThree = 3'000'000'000;
 // In the later half of each kind, most runs commit on touch.
 inline constexpr uint64_t kFirstTouch = 500'000'000;
+// From here on a service reserves room, on donors that its neighbours would fill.
+inline constexpr uint64_t kFirstReservation = 2 * kFirstWithThree;
 
 // A small fleet drawn from a seed: three to five donors, and one or two hosts with a few processes each.
 struct World {
@@ -26,6 +28,7 @@ struct World {
   Stage stage;
   bool is_besieged;
   bool has_forger;
+  bool reserves_room;
   bool is_tight;          // The donors have less room than the programs may ask for.
   bool is_roomy = false;  // A fast network, and any one donor can be done without.
   std::list<DonorNode> donors;

@@ -95,12 +95,15 @@ Result<int> set(const Invocation& call) {
   const Settings& settings = call.settings;
   Json request{{"command", "set"}};
   if (settings.has("reserve")) request["reserve_bytes"] = settings.get<uint64_t>("reserve");
+  if (settings.has("reserve-room")) request["reserve_room_bytes"] = settings.get<uint64_t>("reserve-room");
   if (settings.has("limit")) request["limit_bytes"] = settings.get<uint64_t>("limit");
   if (settings.has("headroom")) request["headroom_bytes"] = settings.get<uint64_t>("headroom");
   if (settings.has("class")) request["class"] = settings.get("class");
   if (settings.has("paging-rate")) request["paging_bits_per_second"] = settings.get<uint64_t>("paging-rate");
   if (request.size() == 1)
-    return stop(kExitUsage, "nothing to set: give --reserve, --limit, --headroom, --paging-rate or --class");
+    return stop(
+        kExitUsage,
+        "nothing to set: give --reserve, --reserve-room, --limit, --headroom, --paging-rate or --class");
   // The host goes on for as long as frames keep coming, so to give up would be to report a false failure.
   const auto reply = ask_about_run(settings, request, Duration::max());
   FARFENCE_TRY(reply);

@@ -42,6 +42,7 @@ channel::RunSpec spec_from(const Invocation& call) {
       .headroom_bytes = settings.get_or<uint64_t>("headroom", 0),
       .owner = Name::from(settings.get_or<std::string>("owner", "")),
       .compress = settings.flag("compress") ? 1U : 0U,
+      .reserve_room_bytes = settings.get_or<uint64_t>("reserve-room", 0),
   };
   if (settings.has("class")) {
     spec.run_class = settings.get("class") == "latency" ? channel::Class::latency : channel::Class::batch;
@@ -87,6 +88,7 @@ Result<int> bench(const Invocation& call) {
 Options share_options() {
   return {
       {"reserve", Type::size, "Cache that no neighbour can take; 0 for none"},
+      {"reserve-room", Type::size, "Far memory whose room on donors no neighbour can take; 0 for none"},
       {"limit", Type::size, "The most cache to use; 0 for no limit"},
       {"headroom", Type::size, "Further cache for snapshots, pins and locks, which others use until then"},
       {"paging-rate", Type::rate, "The most to fetch, and the most to write back; 0 for no cap"},

@@ -3,6 +3,7 @@
 
 #include <cmath>
 #include <map>
+#include <ranges>
 #include <thread>
 
 #include "base/units.h"
@@ -16,6 +17,7 @@ namespace {
 
 constexpr Duration kRepairSample = 250ms;
 constexpr size_t kMostHostsListed = 20;
+constexpr size_t kMostRunsListed = 20;
 constexpr size_t kMostRefusalsListed = 10;
 
 // Watches the repairing hosts for a moment. Null if there are none.
@@ -57,6 +59,46 @@ void print_repairable_loss(const Json& report) {
   if (loss == "domain") say("It can repair the loss of any one failure domain.");
   if (loss == "donor") say("It can repair the loss of any one donor, but not of every whole failure domain.");
   if (loss == "nothing") say("It may be unable to repair the loss of a further donor.");
+}
+
+void print_room(const Json& report) {
+  if (report.at("latency_room_bytes").is_null()) return;
+  const bool any_reserved = report.at("reserved_room_bytes") > 0;
+  say(fmt::format("Services can get {} more far memory, and batch work {}{}.",
+                  size_of(report, "latency_room_bytes"), size_of(report, "batch_room_bytes"),
+                  any_reserved ? fmt::format(", besides {} that runs have reserved",
+                                             size_of(report, "reserved_room_bytes"))
+                               : ""));
+}
+
+// Those of one name on one host count as one.
+void print_largest_runs(const Json& report) {
+  struct Sizes {
+    uint64_t written = 0;
+    uint64_t committed = 0;
+    uint64_t reserved = 0;
+  };
+  std::multimap<uint64_t, std::vector<std::string>, std::greater<>> largest_first;
+  for (const Json& host : report.at("hosts")) {
+    std::map<std::string, Sizes> runs;
+    for (const Json& process : host.at("partitions")) {
+      Sizes& sizes = runs[process.at("name")];
+      sizes.written += process.value("written_bytes", uint64_t{0});
+      sizes.committed += process.value("committed_bytes", uint64_t{0});
+    }
+    for (const Json& room : host.value("reserved_rooms", Json::array()))
+      runs[room.at("name")].reserved += room.at("reserved_bytes").get<uint64_t>();
+    for (const auto& [name, sizes] : runs) {
+      largest_first.insert({std::max(sizes.committed, sizes.reserved),
+                            {name, host.at("name"), format_size(sizes.written), format_size(sizes.committed),
+                             sizes.reserved != 0 ? format_size(sizes.reserved) : "-"}});
+    }
+  }
+  Table table({largest_first.size() > kMostRunsListed ? "LARGEST RUNS" : "RUN", "HOST", "WRITTEN",
+               "COMMITTED", "RESERVED ROOM"},
+              2);
+  for (const auto& [size, row] : largest_first | std::views::take(kMostRunsListed)) table.add(row);
+  table.print();
 }
 
 void print_problems(const Json& report) {
@@ -148,9 +190,11 @@ Result<int> status(const Invocation& call) {
     return 0;
   }
   say(absl::AsciiStrToUpper(text_of(report, "health")) + ": " + summary_of(survey, report));
+  print_room(report);
   print_repairable_loss(report);
   print_problems(report);
   print_nodes(report);
+  print_largest_runs(report);
   print_releases(report);
   print_refusals(report);
   return 0;

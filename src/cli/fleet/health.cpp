@@ -51,6 +51,7 @@ Json totals_of(const Survey& survey) {
   const bool all_copies_seen = hosts_known && (hosts_answer || !a_donor_silent);
   const bool a_donor_heard = any_answers(survey.donors);
   const uint64_t unverified = unverified_bytes(survey);
+  const RoomLeft room = room_left(survey);
   return {
       {"single_copy_bytes",
        null_if_unproven(total_of(survey.hosts, "single_copy_bytes") + unverified, all_copies_seen)},
@@ -60,6 +61,9 @@ Json totals_of(const Survey& survey) {
       {"unverified_bytes", null_if_unproven(unverified, all_copies_seen)},
       {"lost_bytes", null_if_unproven(total_of(survey.hosts, "lost_bytes"), all_hosts_heard)},
       {"capacity_bytes", null_if_unproven(total_of(survey.donors, "capacity_bytes"), a_donor_heard)},
+      {"latency_room_bytes", null_if_unproven(room.latency * kExtentBytes, a_donor_heard)},
+      {"batch_room_bytes", null_if_unproven(room.batch * kExtentBytes, a_donor_heard)},
+      {"reserved_room_bytes", null_if_unproven(room.reserved * kExtentBytes, a_donor_heard)},
       {"ended_boot_bytes", null_if_unproven(bytes_of_ended_boots(survey), a_donor_heard)},
       {"committed_bytes", null_if_unproven(total_of(survey.donors, "committed_bytes"), a_donor_heard)},
   };
@@ -278,6 +282,36 @@ void check_room(const Survey& survey, Problems& problems) {
                       "Add a donor, bring one back, or end programs."});
 }
 
+void check_room_left(const Survey& survey, Problems& problems) {
+  constexpr uint64_t kLowAtOneIn = 10;
+  const RoomLeft room = room_left(survey);
+  if (room.batch * kLowAtOneIn >= room.taken + room.batch || failure_domains_of(accepting_donors(survey)) < 2)
+    return;
+  problems.push_back(
+      {"ROOM_LOW", "warn",
+       fmt::format("batch work can get only {} more, and services {}", format_size(room.batch * kExtentBytes),
+                   format_size(room.latency * kExtentBytes)),
+       "Beyond that, allocations and forks are refused, unless their runs have reserved room.",
+       "Add a donor, or end some of the largest runs."});
+}
+
+void check_reserved_rooms(const Survey& survey, Problems& problems) {
+  std::vector<std::string> shortfalls;
+  for (const Node& host : survey.hosts) {
+    for (const Json& one : list_of(host, "reserved_rooms")) {
+      if (one.at("refused") == false) continue;
+      shortfalls.push_back(fmt::format("{} on {} has {} of {}", one.value("name", ""), host.name,
+                                       format_size(one.at("reserved_bytes")),
+                                       format_size(one.at("wanted_bytes"))));
+    }
+  }
+  if (shortfalls.empty()) return;
+  problems.push_back({"ROOM_UNRESERVED", "warn",
+                      "the donors lack room for reservations: " + some_of(shortfalls),
+                      "Those runs compete with all others for the rest. Their hosts try again every second.",
+                      "Add a donor, end programs, or lower the reservation with `farfence set-host`."});
+}
+
 // A node that is down may have been replaced under its name, so only those that answer count.
 void check_names(const Survey& survey, Problems& problems) {
   std::vector<std::string> shared;
@@ -424,6 +458,8 @@ Problems problems_in(const Survey& survey) {
   check_donors(survey, problems);
   check_room(survey, problems);
   check_refusals(survey, problems);
+  check_room_left(survey, problems);
+  check_reserved_rooms(survey, problems);
   check_reservations(survey, problems);
   check_cgroups(survey, problems);
   check_work(survey, problems);

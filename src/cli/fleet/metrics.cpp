@@ -27,6 +27,10 @@ constexpr auto kFleetMetrics = std::to_array<Metric>({
      "Far memory that should have three live copies, and has fewer."},
     {"lost_bytes", "lost_bytes", "Far memory with no copy left."},
     {"ended_boot_bytes", "ended_boot_bytes", "Far memory that donors keep for hosts' ended boots."},
+    {"latency_room_bytes", "latency_room_bytes", "Far memory that services can still get."},
+    {"batch_room_bytes", "batch_room_bytes", "Far memory that batch work can still get."},
+    {"reserved_room_bytes", "reserved_room_bytes",
+     "Far memory that runs have reserved room for, and not committed."},
 });
 
 constexpr auto kDonorMetrics = std::to_array<Metric>({

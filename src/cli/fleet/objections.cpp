@@ -38,6 +38,19 @@ uint32_t domain_of(const Node& donor) {
   return wire::digest_of(donor.status->at("failure_domain").get<std::string>());
 }
 
+wire::Reserved reserved_in(const Survey& survey) {
+  wire::Reserved most;
+  for (const Node& donor : survey.donors) {
+    wire::Reserved total;
+    for (const Json& host : list_of(donor, "hosts")) {
+      total += {host.value("reserved_bytes", uint64_t{0}) / kExtentBytes,
+                host.value("reserved_three_copy_bytes", uint64_t{0}) / kExtentBytes};
+    }
+    most = most.at_least(total);
+  }
+  return most;
+}
+
 // In the survey's order. The far memory is counted with what draining donors hold and dead ones held.
 FleetTable table_of(const Survey& survey) {
   uint64_t of_hosts = 0;
@@ -47,6 +60,7 @@ FleetTable table_of(const Survey& survey) {
   const uint64_t thirds = total_of(survey.hosts, "three_copy_bytes") / kExtentBytes;
   const uint64_t pairs = (copies - std::min(copies, thirds) + 1) / kLeastCopies;
   FleetTable table{.extents = std::max(pairs, of_hosts / kExtentBytes), .thirds = thirds};
+  table.reserve(reserved_in(survey));
   for (const Node& donor : survey.donors) {
     if (!donor.status) {
       table.donors.push_back({.health = Health::gone});
@@ -64,8 +78,10 @@ FleetTable table_of(const Survey& survey) {
 // Donors' loads include copies that are about to go, so the hosts' word is better if all give it.
 Room room_for_status(const Survey& survey) {
   FleetTable table = table_of(survey);
-  if (silent_among(survey.hosts).empty())
-    table.extents = (total_of(survey.hosts, "committed_bytes") + bytes_of_ended_boots(survey)) / kExtentBytes;
+  if (silent_among(survey.hosts).empty()) {
+    table.extents = table.reserved.extents +
+                    (total_of(survey.hosts, "committed_bytes") + bytes_of_ended_boots(survey)) / kExtentBytes;
+  }
   return Room(std::move(table));
 }
 
@@ -170,6 +186,13 @@ std::vector<std::string> irreplaceable_donors(const Survey& survey) {
     ++donor;
   }
   return names;
+}
+
+RoomLeft room_left(const Survey& survey) {
+  const FleetTable table = table_of(survey);
+  const Room room(table);
+  return {room.extents_left(Claim::latency), room.extents_left(Claim::batch), table.reserved.extents,
+          table.extents};
 }
 
 Bearable bearable_loss(const Survey& survey) { return room_for_status(survey).bearable_loss(); }

@@ -9,6 +9,14 @@ namespace farfence::cli {
 
 // The donors after whose loss two failure domains would be left, but too little room for two copies.
 std::vector<std::string> irreplaceable_donors(const Survey& survey);
+// In extents, by what the donors that answer say.
+struct RoomLeft {
+  uint64_t latency = 0;
+  uint64_t batch = 0;
+  uint64_t reserved = 0;  // And not yet committed.
+  uint64_t taken = 0;     // Committed or reserved.
+};
+RoomLeft room_left(const Survey& survey);
 Bearable bearable_loss(const Survey& survey);
 // Nothing if the donors could hold them all.
 std::optional<std::string> why_no_third_copies(const Survey& survey);

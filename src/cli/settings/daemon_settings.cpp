@@ -97,7 +97,10 @@ Result<uint64_t> required_size(const Settings& settings, std::string_view name, 
 std::vector<host::StandingReservation> reservations_from(const Settings& settings) {
   std::vector<host::StandingReservation> reservations;
   for (const WrittenReservation& written : settings.all<WrittenReservation>("reservations"))
-    reservations.push_back({.name = written.name, .bytes = written.bytes, .copies = written.copies});
+    reservations.push_back({.name = written.name,
+                            .bytes = written.bytes,
+                            .copies = written.copies,
+                            .room_bytes = written.room_bytes});
   return reservations;
 }
 
@@ -136,8 +139,8 @@ Options host_options() {
              {"cache", Type::size, "Local memory to share among programs"},
              {"listen", Type::address, "This host's address", "127.0.0.1:7401"},
              {"reservations", Type::reservation,
-              "Cache kept for the run of that name, running or not; add @USER unless root runs it, and then "
-              ":3 for three copies",
+              "Cache kept for the run of that name, running or not; add +SIZE for room on donors, then @USER "
+              "unless root runs it, and then :3 for three copies",
               "", Form::list},
              {"socket", Type::path, "Where programs attach", channel::kDefaultSocketPath},
              {"state-dir", Type::path, "Page tables, on tmpfs", "/run/farfence/state"},

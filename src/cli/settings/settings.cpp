@@ -71,10 +71,13 @@ Result<WrittenReservation> parse_reservation(std::string text) {
     text.resize(colon);
   }
   const size_t at = std::min(text.find('@', equals), text.size());
-  const auto bytes = parse_size_option(text.substr(equals + 1, at - equals - 1));
+  const size_t plus = std::min(text.find('+', equals), at);
+  const auto bytes = parse_size_option(text.substr(equals + 1, plus - equals - 1));
   FARFENCE_TRY(bytes);
+  const auto room = parse_size_option(plus == at ? "0" : text.substr(plus + 1, at - plus - 1));
+  FARFENCE_TRY(room);
   if (*bytes == 0) return fail("'{:.64}' reserves nothing; give it a size, or leave it out", text);
-  return WrittenReservation{*name, *bytes, at == text.size() ? "root" : text.substr(at + 1), copies};
+  return WrittenReservation{*name, *bytes, at == text.size() ? "root" : text.substr(at + 1), copies, *room};
 }
 
 Result<Parsed> parse(const Option& option, const std::string& text) {

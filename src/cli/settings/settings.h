@@ -38,6 +38,7 @@ struct WrittenReservation {
   uint64_t bytes = 0;
   std::string user;
   uint64_t copies = 0;
+  uint64_t room_bytes = 0;
 };
 using Parsed = std::variant<bool, std::string, uint64_t, Duration, WrittenReservation>;
 

@@ -47,7 +47,8 @@ struct OwnerRecord {
   uint64_t home = 0;
   uint64_t incarnation = 0;
   uint64_t rescue_salt = 0;  // Zero if every rescue may have been listed. See rescues.cpp.
-  std::array<uint64_t, 16> spare{};
+  wire::Reserved reserved;
+  std::array<uint64_t, 14> spare{};
   uint64_t check = 0;
 };
 

@@ -27,7 +27,7 @@ void write_headers(layout::Front& front, const layout::Header& header) {
 
 OwnerSummary summary_of(const Catalog::Owner& owner) {
   const layout::OwnerRecord& record = owner.record;
-  return {{record.name, static_cast<uint32_t>(record.incarnation), record.home},
+  return {{record.name, static_cast<uint32_t>(record.incarnation), record.home, record.reserved},
           record.id,
           static_cast<uint32_t>(owner.copies.size())};
 }
@@ -109,7 +109,8 @@ Status Store::revise_owner(const CallerId& id,
                                    .name = state->name,
                                    .home = state->home,
                                    .incarnation = state->incarnation,
-                                   .rescue_salt = known == nullptr ? 0 : known->record.rescue_salt};
+                                   .rescue_salt = known == nullptr ? 0 : known->record.rescue_salt,
+                                   .reserved = state->reserved};
   return catalog_.put_owner(record) ? Status::ok : Status::no_room;
 }
 

@@ -99,6 +99,18 @@ Json describe(const std::vector<Shortfall>& shortfalls) {
   return listed;
 }
 
+Json describe(const std::vector<Reservations::Report>& rooms) {
+  Json listed = Json::array();
+  for (const Reservations::Report& room : rooms) {
+    listed.push_back({{"name", room.name.view()},
+                      {"wanted_bytes", room.wanted * kExtentBytes},
+                      {"reserved_bytes", room.held * kExtentBytes},
+                      {"committed_bytes", room.used * kExtentBytes},
+                      {"refused", room.held < room.wanted && room.refusal != Refusal::none}});
+  }
+  return listed;
+}
+
 Json describe(const WaitWatch::Attaching& attaching, Instant now) {
   return {{"attach_wait_seconds", to_seconds(now - std::min(attaching.since, now))},
           {"attaching", attaching.run.view().empty() ? Json() : Json(attaching.run.view())}};
@@ -273,6 +285,7 @@ Json Commands::status() const {
       status["runs_in_hidden_cgroups"].push_back(runs_.spec_of(*run).name.view());
   }
   status.update(stalls_.totals());
+  status["reserved_rooms"] = describe(fleet_.reservations.reports());
   status["short_reservations"] = describe(cache_.shortfalls());
 
   for (size_t index = 0; index < donors.size(); ++index) {
@@ -336,6 +349,8 @@ Json Commands::set_host(const Json& request) const {
 Json Commands::set(Run& run, const Json& request) const {
   Admission::Change change;
   if (request.contains("reserve_bytes")) change.reserve_bytes = request["reserve_bytes"].get<uint64_t>();
+  if (request.contains("reserve_room_bytes"))
+    change.reserve_room_bytes = request["reserve_room_bytes"].get<uint64_t>();
   if (request.contains("limit_bytes")) change.limit_bytes = request["limit_bytes"].get<uint64_t>();
   if (request.contains("headroom_bytes")) change.headroom_bytes = request["headroom_bytes"].get<uint64_t>();
   if (request.contains("paging_bits_per_second"))

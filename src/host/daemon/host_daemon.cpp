@@ -118,11 +118,12 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   Runs runs(cache, options.state_dir,
             {options.process_commit_limit_bytes, options.user_commit_limit_bytes, options.commit},
             options.cache.standing, state.host().losses);
+  runs.keep_room_on_donors(fleet.reservations);
   const auto threads = PoolThreads::start(caller, state.incarnation(),
                                           {.all = usable_cores(), .polling = options.polling_cores});
   FARFENCE_TRY(threads);
   Processes processes(state, runs, fleet, link, **threads);
-  Admission admission(runs, processes, controller_bell, options.user_reserve_limit_bytes);
+  Admission admission(runs, processes, fleet.reservations, controller_bell, options.user_reserve_limit_bytes);
   Bell cgroups_bell;
   MemoryCgroups cgroups([&] { cgroups_bell.ring(); });
   fleet.set_own_address(options.listen);

@@ -26,10 +26,13 @@ Instant Fleet::tick(Sender& sender, Instant now) {
     watch.note_if_cut_off(now);
     next = std::min(next, discovery.tick(now));
     copies.tick(unsafe_extents() == 0, now);
-    extents_told_.resize(state_.view.size());
+    const auto has_heard = [&](Instant since) { return has_heard_since(since, Health::down, now); };
+    next = std::min(next, reservations.tick(now, has_heard));
+    const wire::Reserved reserved = state_.reserved();
+    told_.resize(state_.view.size());
     for (size_t donor = 0; donor < state_.view.size(); ++donor) {
       if (state_.view[donor].health != Health::gone)
-        next = std::min(next, tend(static_cast<DonorIndex>(donor), now));
+        next = std::min(next, tend(static_cast<DonorIndex>(donor), reserved, now));
     }
     next = std::min(next, balancer.tick(now));
   }
@@ -37,21 +40,29 @@ Instant Fleet::tick(Sender& sender, Instant now) {
   return next;
 }
 
-Instant Fleet::tend(DonorIndex donor, Instant now) {
+Instant Fleet::tend(DonorIndex donor, const wire::Reserved& reserved, Instant now) {
   constexpr Duration kRestAfterFrees = 100ms;
   // Others keep room for the extents that this host last told of, even after it has stopped.
-  if (std::cmp_less(state_.committed_extents.load(), extents_told_[donor] - extents_told_[donor] / 8)) {
-    Pulse& pulse = watch.pulse_of(donor);
+  const Told told = told_[donor];
+  const wire::Reserved heard = state_.words[donor].own_reserved;
+  Pulse& pulse = watch.pulse_of(donor);
+  if (std::cmp_less(state_.committed_extents.load(), told.extents - told.extents / 8) ||
+      (reserved != told.reserved && !restoring_))
     pulse.hurry(pulse.confirmed_at() + kRestAfterFrees);
-  }
-  const Instant next = watch.tick(donor, now, [&](uint64_t request) { send_heartbeat(donor, request); });
-  return std::min(next, copies.send_to(donor, now));
+  // The room of a reserved run's copies must be reserved again before they go.
+  const bool may_free = reserved.copies() <= std::min(heard.copies(), told.reserved.copies());
+  if (!may_free && !restoring_ && copies.freed_by(donor) == kNever) pulse.hurry(now);
+  const Instant next =
+      watch.tick(donor, now, [&](uint64_t request) { send_heartbeat(donor, reserved, request); });
+  return may_free ? std::min(next, copies.send_to(donor, now)) : next;
 }
 
-void Fleet::send_heartbeat(DonorIndex donor, uint64_t request) {
-  const uint64_t extents = extents_told_[donor] = state_.committed_extents;
+void Fleet::send_heartbeat(DonorIndex donor, const wire::Reserved& reserved, uint64_t request) {
+  const uint64_t extents = state_.committed_extents;
+  told_[donor] = {extents, reserved};
   const Address address = state_.view[donor].address;
   if (address == Address{}) return;
+  const std::vector<wire::Holder> holders = reservations.holders();
   state_.outgoing.add(address, Traffic::control, {.kind = wire::Kind::heartbeat, .id = request})
       .put(wire::Heartbeat{.name = state_.options.host_name,
                            .listens_at = own_address_,
@@ -65,7 +76,11 @@ void Fleet::send_heartbeat(DonorIndex donor, uint64_t request) {
                            .other_donor = discovery.next_introduction(donor),
                            .awaits_donor = std::ranges::any_of(state_.view, &DonorView::expected) ? 1U : 0U,
                            .thirds = static_cast<uint64_t>(state_.thirds.wanted),
-                           .missing_thirds = static_cast<uint64_t>(state_.thirds.missing)});
+                           .missing_thirds = static_cast<uint64_t>(state_.thirds.missing),
+                           .reserved = reserved,
+                           .largest = holders.empty()
+                                          ? wire::Holder()
+                                          : std::ranges::max(holders, {}, &wire::Holder::extents)});
 }
 
 void Fleet::on_reply(Address from, Bytes message, Instant now) {
@@ -120,6 +135,9 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
       .listens_at = info->listens_at,
       .others_extents = info->others_extents,
       .others_thirds = info->others_thirds,
+      .others_reserved = info->others_reserved,
+      .own_reserved = info->callers_reserved,
+      .others_largest = info->others_largest,
       .others_repair = info->others_unsafe_extents != 0,
       .own_copies = info->callers_copies,
       .others_copies = info->committed_extents - std::min(info->callers_copies, info->committed_extents),
@@ -150,8 +168,14 @@ std::vector<DonorReport> Fleet::report() const {
 }
 
 bool Fleet::hear_afresh(Instant since, Health worst, Instant now) {
-  constexpr Duration kLongestWaitForFrees = 500ms;
   const std::lock_guard lock(state_.mutex);
+  const bool heard = has_heard_since(since, worst, now);
+  if (!heard) state_.wake();
+  return heard;
+}
+
+bool Fleet::has_heard_since(Instant since, Health worst, Instant now) {
+  constexpr Duration kLongestWaitForFrees = 500ms;
   bool heard = true;
   for (size_t index = 0; index < state_.view.size(); ++index) {
     const auto donor = static_cast<DonorIndex>(index);
@@ -162,7 +186,6 @@ bool Fleet::hear_afresh(Instant since, Health worst, Instant now) {
     heard = false;
     if (now >= freed) pulse.hurry(now);
   }
-  if (!heard) state_.wake();
   return heard;
 }
 

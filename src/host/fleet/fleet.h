@@ -6,6 +6,8 @@
 #include "host/fleet/discovery.h"
 #include "host/fleet/placer.h"
 #include "host/fleet/process_groups.h"
+#include "host/fleet/reservations.h"
+#include "host/fleet/room_claim.h"
 
 namespace farfence::host {
 
@@ -29,6 +31,7 @@ class Fleet {
   RepairThrottle repairs;
   HostCopies copies{state_, watch};
   HostRoom room{state_};
+  Reservations reservations{state_, room};
   Placer placer{state_, watch, copies};
   Balancer balancer{state_, copies, repairs};
   Discovery discovery{state_, watch, copies, room};
@@ -88,15 +91,22 @@ class Fleet {
   uint64_t next_fork() { return ++state_.record.last_fork; }
 
  private:
-  Instant tend(DonorIndex donor, Instant now);
-  void send_heartbeat(DonorIndex donor, uint64_t request);
+  // What this host said in its last heartbeat to a donor.
+  struct Told {
+    uint64_t extents = 0;
+    wire::Reserved reserved;
+  };
+
+  [[nodiscard]] bool has_heard_since(Instant since, Health worst, Instant now);
+  Instant tend(DonorIndex donor, const wire::Reserved& reserved, Instant now);
+  void send_heartbeat(DonorIndex donor, const wire::Reserved& reserved, uint64_t request);
   void on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Reader& reader, Instant now);
   [[nodiscard]] uint32_t unsafe_extents() const;
 
   std::atomic<bool> leaving_ = false;
   Address own_address_;
   bool restoring_ = state_.options.restoring;
-  std::vector<uint64_t> extents_told_;  // This host's, in its last heartbeat to each donor.
+  std::vector<Told> told_;
 };
 
 }  // namespace farfence::host

@@ -18,6 +18,15 @@ bool FleetState::some_host_repairs() const {
   return single_extents != 0;
 }
 
+wire::Reserved FleetState::reserved() const {
+  wire::Reserved total;
+  for (const std::weak_ptr<RunRoom>& known : rooms) {
+    if (const SharedRoom room = known.lock())
+      total += wire::Reserved::of(room->unused_of(room->announced), room->copies);
+  }
+  return total;
+}
+
 void FleetState::update(DonorIndex donor, const DonorView& changed) {
   if (changed == view[donor]) return;
   if (changed.health != view[donor].health && record.donors[donor].identity != 0) {

@@ -7,6 +7,7 @@
 
 #include "host/fleet/donor_view.h"
 #include "host/fleet/group.h"
+#include "host/fleet/run_room.h"
 #include "host/link/outgoing.h"
 #include "host/state/records.h"
 
@@ -37,6 +38,9 @@ struct LastWord {
   Address listens_at;       // This host may know it by an alias.
   uint64_t others_extents = 0;
   uint64_t others_thirds = 0;
+  wire::Reserved others_reserved;
+  wire::Reserved own_reserved;
+  wire::Holders others_largest{};
   bool others_repair = false;  // Other hosts have extents that lack two complete copies.
   uint32_t own_copies = 0;
   uint32_t others_copies = 0;
@@ -64,6 +68,8 @@ struct FleetState {
   [[nodiscard]] bool keeps_groups_together() const;
   // Whether any host has extents that lack two complete copies. Under the lock.
   [[nodiscard]] bool some_host_repairs() const;
+  // By this host's runs. Under the lock.
+  [[nodiscard]] wire::Reserved reserved() const;
   void update(DonorIndex donor, const DonorView& changed);
 
   HostRecord& record;
@@ -78,7 +84,8 @@ struct FleetState {
   mutable std::mutex mutex;  // For the rest, and for the parts' own state.
   FleetView view = FleetView(record.donor_count);
   std::vector<LastWord> words = std::vector<LastWord>(record.donor_count);
-  std::vector<std::weak_ptr<Group>> groups;  // Oldest first. Their processes own them.
+  std::vector<std::weak_ptr<Group>> groups;   // Oldest first. Their processes own them.
+  std::vector<std::weak_ptr<RunRoom>> rooms;  // Those that want a reservation.
   std::mt19937_64 random{options.random_seed};
   uint64_t last_request = options.incarnation << 32;  // Its id.
   uint64_t last_upheaval = 0;  // The last request before a donor was found to have lost something.

@@ -147,7 +147,8 @@ class FleetTest : public testing::Test, Sender {
   }
   double ceiling_after(Duration time) {
     run_for(time);
-    return static_cast<double>(fleet_.room.ceiling(Claim::latency).millionths) / wire::kFullCeiling;
+    RoomClaim claim(fleet_.room, nullptr, Claim::latency, 1, kLeastCopies);
+    return static_cast<double>(claim.ceiling().millionths) / wire::kFullCeiling;
   }
 
   std::array<FakeDonor, 3> donors_;
@@ -341,7 +342,8 @@ TEST_F(FleetTest, RestartsThatOverlapRefuseNoRoomForClones) {
   donors_[1].alive = false;
   run_for(1s);
   Standstill standstill;
-  CloneRoom room(replicas_.map, replicas_.grants, fleet_, Claim::latency, standstill, now_);
+  RoomClaim claim(fleet_.room, nullptr, Claim::latency, 1, kLeastCopies);
+  CloneRoom room(replicas_.map, replicas_.grants, fleet_, claim, standstill, now_);
   const auto is_refused = [&] { return room.step(now_) == channel::Refusal::capacity; };
   ASSERT_FALSE(run_until(is_refused, 1500ms));
   donors_[2].alive = false;

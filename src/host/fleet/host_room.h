@@ -5,16 +5,16 @@
 
 namespace farfence::host {
 
-// The fleet's room, as this host sees it.
+// The fleet's room, as this host sees it. An allocation or a fork asks through a RoomClaim.
 class HostRoom {
  public:
   explicit HostRoom(FleetState& state) : state_(state) {}
 
-  [[nodiscard]] Ceiling ceiling(Claim claim) const;
   // A third copy gets the room that is kept for repair only while no host lacks a second.
   [[nodiscard]] Ceiling ceiling_for_third() const;
-  // Whether committing so many more extents, whose copies are placed, leaves every host's repairs their room.
-  [[nodiscard]] bool leaves_room_for_repair(size_t extents, size_t copies) const;
+  // Whether some donors were last heard before a reservation that may need what is left under this ceiling.
+  // Their loads may then be too old to show where its room is.
+  [[nodiscard]] bool lags_behind_reserved(Ceiling ceiling) const;
   // Whether donors are still taking memory, and would then be large enough for so many extents. One that gets
   // no more stops saying that it takes any.
   [[nodiscard]] bool may_fit_later(size_t extents, size_t copies) const;
@@ -27,9 +27,21 @@ class HostRoom {
 
   // Under the fleet's lock, just before the donor is gone from the view.
   void note_loss_of_store();
+  // Under the lock too. Of so much more, and all that is reserved already. Nothing while donors grow to hold
+  // it.
+  [[nodiscard]] std::optional<channel::Refusal> judge_reservation(size_t extents, size_t copies) const;
 
  private:
+  friend class RoomClaim;
+
+  // These need the lock.
   [[nodiscard]] FleetTable table() const;
+  [[nodiscard]] wire::Reserved reserved_by_others() const;
+  [[nodiscard]] bool leaves_room_for_repair(const Room& room) const;
+  [[nodiscard]] bool grows_to_hold(size_t copies) const;
+  [[nodiscard]] bool is_too_much(uint64_t copies) const {
+    return copies / kLeastCopies > most_extents_admitted();
+  }
   [[nodiscard]] uint64_t most_extents_admitted() const;
 
   FleetState& state_;

@@ -75,7 +75,8 @@ tl::expected<DonorIndex, channel::Refusal> place(const FleetView& fleet, const P
     return tl::unexpected(reachable ? channel::Refusal::capacity : channel::Refusal::replicas);
   }
   // No room must be left without a partner. A repair is in too great a hurry.
-  const bool minds_room = !request.other_domains.empty() && request.ceiling.millionths < wire::kFullCeiling;
+  const bool minds_room =
+      !request.other_domains.empty() && (request.is_new || request.ceiling.millionths < wire::kFullCeiling);
   const auto roomiest = minds_room ? domain_with_most_room(fleet, request.ceiling) : std::nullopt;
   const auto elsewhere = [&](DonorIndex donor) { return fleet[donor].domain != roomiest; };
   if (!std::ranges::all_of(candidates, elsewhere)) std::erase_if(candidates, elsewhere);

@@ -22,6 +22,7 @@ void bring_forward(std::atomic<Instant>& time, Instant to) {
 
 Partition::Partition(const PartitionParts& parts)
     : context_(parts), repair_(context_.map, parts.replicas.grants, parts.fleet, *this) {
+  context_.map.draw_on(context_.run.room);
   context_.channel.daemon_incarnation = parts.fleet.incarnation();
   context_.channel.commits_on_touch = parts.run.commit == channel::Commit::touch;
 }

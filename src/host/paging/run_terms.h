@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "channel/attach.h"
+#include "host/fleet/run_room.h"
 #include "host/paging/paging_cap.h"
 #include "host/paging/room/shares.h"
 #include "host/paging/run_waits.h"
@@ -28,6 +29,7 @@ struct RunTerms {
   std::atomic<uint64_t> process_limit_extents = kArenaExtents;
   std::atomic<uint64_t> run_limit_extents = UINT64_MAX;
   std::atomic<uint64_t> committed_extents = 0;
+  SharedRoom room = std::make_shared<RunRoom>();
   std::shared_ptr<UserTerms> user = std::make_shared<UserTerms>();
   std::function<void(channel::Refusal, std::string_view reason)> on_refusal;  // May be empty.
   std::function<void()> on_lost_page = [] {};

@@ -34,7 +34,7 @@ bool CloneRoom::is_crowded(const ExtentMap& map, const Fleet& fleet) {
   });
 }
 
-CloneRoom::CloneRoom(ExtentMap& map, Grants& grants, Fleet& fleet, Claim claim, Standstill& standstill,
+CloneRoom::CloneRoom(ExtentMap& map, Grants& grants, Fleet& fleet, RoomClaim& claim, Standstill& standstill,
                      Instant now)
     : map_(map),
       grants_(grants),
@@ -64,7 +64,7 @@ std::optional<Refusal> CloneRoom::step(Instant now) {
       fleet_.waited_for_donors(progress_at_, now) < Commitment::kPatience && !standstill_.too_long();
   if (now < asked_at_ || (!fleet_.hear_afresh(asked_at_, awaited_, now) && patient)) return std::nullopt;
   if (stage_ == Stage::freeing) return Refusal::none;
-  if (plan()) {
+  if (plan() || (claim_.widen() && plan())) {
     map_.groups().keep_still_until(now + kTimeApart);
     enter(Stage::moving, now);
     return std::nullopt;
@@ -83,7 +83,7 @@ std::optional<Refusal> CloneRoom::step(Instant now) {
 }
 
 bool CloneRoom::plan() {
-  ceiling_ = fleet_.room.ceiling(claim_);
+  ceiling_ = claim_.ceiling();
   std::mt19937_64 random(fleet_.next_version());
   // The loads as they would be with every clone, and one more: has_room then means room for two.
   FleetView fleet = fleet_.view();

@@ -17,7 +17,8 @@ class CloneRoom {
  public:
   [[nodiscard]] static bool is_crowded(const ExtentMap& map, const Fleet& fleet);
 
-  CloneRoom(ExtentMap& map, Grants& grants, Fleet& fleet, Claim claim, Standstill& standstill, Instant now);
+  CloneRoom(ExtentMap& map, Grants& grants, Fleet& fleet, RoomClaim& claim, Standstill& standstill,
+            Instant now);
 
   // Call after every event, and again soon, until it gives the verdict.
   // No refusal means that cloning is worth another try.
@@ -38,7 +39,7 @@ class CloneRoom {
   ExtentMap& map_;
   Grants& grants_;
   Fleet& fleet_;
-  Claim claim_;
+  RoomClaim& claim_;
   Standstill& standstill_;  // The whole fork's.
   Stage stage_ = Stage::asking;
   Instant progress_at_;

@@ -7,7 +7,11 @@ namespace farfence::host {
 using channel::Refusal;
 
 Commitment::Commitment(ExtentMap& map, Grants& grants, Fleet& fleet, std::vector<Extent> extents, Claim claim)
-    : map_(map), grants_(grants), fleet_(fleet), extents_(std::move(extents)), claim_(claim) {}
+    : map_(map),
+      grants_(grants),
+      fleet_(fleet),
+      extents_(std::move(extents)),
+      claim_(fleet.room, map.run_room(), claim, extents_.size(), map.wanted()) {}
 
 std::optional<Refusal> Commitment::step(Instant now) {
   Budget ample(INT32_MAX);
@@ -59,9 +63,12 @@ std::optional<Refusal> Commitment::judge(Budget& budget, Instant now) {
       return std::nullopt;
     }
     const bool all_accounted_for = std::ranges::count(map_.view(), Health::silent, &DonorView::health) == 0;
-    if (informed_ && (all_accounted_for || !patient)) return refusal;
-    informed_ = false;
-    refused_at_ = now;
+    // Reserved room may be taken for a while, by copies that are to be freed or to move.
+    const bool is_owed = refusal == Refusal::capacity && claim_.is_covered();
+    const bool widened = informed_ && is_owed && claim_.widen();
+    if (informed_ && !widened && ((all_accounted_for && !is_owed) || !patient)) return refusal;
+    refused_at_ = informed_ && is_owed && !widened ? now + kRestWhileDonorsGrow : now;
+    informed_ = widened;
     patient_since_ = patient_since_.value_or(now);
     return std::nullopt;
   }
@@ -96,7 +103,7 @@ bool Commitment::choose_groups(Instant now) {
 }
 
 std::optional<Refusal> Commitment::place_missing(Budget& budget, Instant now) {
-  const Ceiling ceiling = fleet_.room.ceiling(claim_);
+  const Ceiling ceiling = claim_.ceiling();
   const bool first_placing = opened_ != extents_.size();
   if (opened_ == 0 && !choose_groups(now)) return std::nullopt;
   if (passed_ == 0) all_granted_ = true;
@@ -118,9 +125,9 @@ std::optional<Refusal> Commitment::place_missing(Budget& budget, Instant now) {
   }
   passed_ = 0;
   // Later, the loads may be overstated: a donor that refuses a grant counts as full.
-  return first_placing && !fleet_.room.leaves_room_for_repair(extents_.size(), map_.wanted())
-             ? Refusal::capacity
-             : Refusal::none;
+  if (!first_placing) return Refusal::none;
+  const bool must_ask = !informed_ && !claim_.is_covered() && fleet_.room.lags_behind_reserved(ceiling);
+  return must_ask || !claim_.leaves_room_for_repair() ? Refusal::capacity : Refusal::none;
 }
 
 void Commitment::replace_late_grant(Extent extent, Ceiling ceiling, Instant now) {

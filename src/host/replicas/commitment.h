@@ -40,7 +40,7 @@ class Commitment {
   Grants& grants_;
   Fleet& fleet_;
   std::vector<Extent> extents_;
-  Claim claim_;
+  RoomClaim claim_;
   // These three count extents, from the first.
   size_t passed_ = 0;
   size_t opened_ = 0;

@@ -68,6 +68,10 @@ ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), f
   if (!open_.empty()) fleet.copies.enrol(first_ticket());
 }
 
+void ExtentMap::draw_on(SharedRoom room) {
+  if (!std::exchange(run_room_, std::move(room))) run_room_->used += room_counted_;
+}
+
 ExtentMap::~ExtentMap() {
   count_room(-static_cast<int64_t>(count_with_room()));
   fleet_.count_single(-static_cast<int64_t>(totals_.single_copy));
@@ -651,6 +655,8 @@ void ExtentMap::count(const Exposure& exposure, int sign) {
 }
 
 void ExtentMap::count_room(int64_t extents) {
+  room_counted_ += extents;
+  if (run_room_) run_room_->used += extents;
   fleet_.count_committed(extents);
   if (wanted() > kLeastCopies) fleet_.thirds().wanted += extents;
 }

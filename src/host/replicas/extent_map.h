@@ -89,6 +89,9 @@ class ExtentMap {
 
   // An extent is open from its first grant, and committed once a whole call has succeeded.
   [[nodiscard]] const absl::btree_set<Extent>& open_extents() const { return open_; }
+  // Its extents count against that room, which never changes.
+  void draw_on(SharedRoom room);
+  [[nodiscard]] const SharedRoom& run_room() const { return run_room_; }
   [[nodiscard]] bool committed(Extent extent) const { return states()[extent].committed; }
   // A committed extent either has room for writes, or is shared: see Relatives.
   [[nodiscard]] bool has_room(Extent extent) const { return committed(extent) && !states()[extent].shared; }
@@ -241,6 +244,8 @@ class ExtentMap {
 
   PartitionRecord& record_;
   Fleet& fleet_;
+  SharedRoom run_room_;
+  int64_t room_counted_ = 0;
   ProcessGroups groups_ = fleet_.groups_for(record_);
   Mapping states_ = Mapping::zeroed(sizeof(State) * kArenaExtents);
   absl::btree_set<Extent> open_;

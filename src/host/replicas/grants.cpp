@@ -19,6 +19,7 @@ channel::Refusal Grants::place(Extent extent, const Copies& partners, PlacementR
   absl::InlinedVector<DonorIndex, kMaxCopies> holders;
   for (const Copy& copy : map_.copies(extent)) holders.push_back(copy.donor());
   request.holders = holders;
+  request.is_new = !map_.committed(extent);
   std::vector<DonorIndex> cut_off;
   for (const Copy& partner : partners) {
     request.other_domains.push_back(map_.view()[partner.donor()].domain);
@@ -96,7 +97,7 @@ Instant Grants::send(Outgoing& outgoing, Instant now) {
     return copy == nullptr || copy->donor() != entry.second.donor ||
            (copy->granted && !map_.view()[copy->donor()].up());
   };
-  std::map<std::pair<DonorIndex, uint32_t>, std::vector<wire::GrantItem>> batches;
+  std::map<std::tuple<DonorIndex, uint32_t, uint64_t>, std::vector<wire::GrantItem>> batches;
   auto entry = pending_.lower_bound(next_);
   for (int seen = 0; seen < kMostAtOnce && entry != pending_.end(); ++seen) {
     if (is_obsolete(*entry)) {
@@ -107,12 +108,13 @@ Instant Grants::send(Outgoing& outgoing, Instant now) {
     if (now < grant.due) continue;
     if (grant.sendings.count != 0) fleet_.note_unanswered(grant.donor, grant.sendings);
     grant.sendings.add(now);
-    batches[{grant.donor, grant.ceiling.on(map_.view()[grant.donor].capacity_extents)}].push_back(grant.item);
+    const uint32_t ceiling = grant.ceiling.on(map_.view()[grant.donor].capacity_extents);
+    batches[{grant.donor, ceiling, grant.ceiling.reserved_heard}].push_back(grant.item);
     grant.due = now + kPatience + 4 * fleet_.round_trip(grant.donor);
   }
   next_ = entry != pending_.end() ? entry->first : 0;
   for (const auto& [key, items] : batches) {
-    const auto [donor, ceiling] = key;
+    const auto [donor, ceiling, reserved_heard] = key;
     for (std::span rest(items); !rest.empty();) {
       const auto batch = rest.first(std::min(rest.size(), wire::kMaxCopiesPerMessage));
       const wire::Header header{.kind = wire::Kind::grant, .count = static_cast<uint16_t>(batch.size())};
@@ -120,7 +122,8 @@ Instant Grants::send(Outgoing& outgoing, Instant now) {
           .put(wire::Grant{.ticket = map_.first_ticket(),
                            .ceiling_millionths = ceiling,
                            .knows_of_drain = map_.view()[donor].draining ? 1U : 0U,
-                           .drains_heard = fleet_.room.drains_heard_from(donor)})
+                           .drains_heard = fleet_.room.drains_heard_from(donor),
+                           .reserved_heard = reserved_heard})
           .put_all(batch);
       rest = rest.subspan(batch.size());
     }

@@ -6,8 +6,12 @@ namespace farfence::host {
 
 using channel::Refusal;
 
-Parting::Parting(ExtentMap& map, Grants& grants, Fleet& fleet, std::span<const Extent> extents, Claim claim)
-    : map_(map), grants_(grants), fleet_(fleet), claim_(claim) {
+Parting::Parting(ExtentMap& map, Grants& grants, Fleet& fleet, std::span<const Extent> extents, size_t cost,
+                 Claim claim)
+    : map_(map),
+      grants_(grants),
+      fleet_(fleet),
+      claim_(fleet.room, map.run_room(), claim, cost, map.wanted()) {
   std::ranges::copy_if(extents, std::back_inserter(left_), [&](Extent extent) { return map.shared(extent); });
   if (!left_.empty()) grants.begin_parting();
 }
@@ -16,13 +20,18 @@ std::optional<Refusal> Parting::step(absl::FunctionRef<void(Extent)> on_parted, 
   constexpr size_t kAtOnce = 64;
   if (left_.empty()) return Refusal::none;
   standstill_.step(now);
-  const Ceiling ceiling = fleet_.room.ceiling(claim_);
+  const Ceiling ceiling = claim_.ceiling();
   const size_t first = left_.size() - std::min(left_.size(), kAtOnce);
   for (size_t index = left_.size(); index-- > first;) {
     const Extent extent = left_[index];
     if (map_.shared(extent)) {  // Or it has been released.
       const std::optional<Refusal> verdict = part(extent, ceiling, now);
       if (!verdict) continue;
+      if (verdict == Refusal::capacity && claim_.widen()) {
+        grants_.begin_parting();
+        moves_.clear();
+        return std::nullopt;
+      }
       if (verdict != Refusal::none) return verdict;
       on_parted(extent);
     }

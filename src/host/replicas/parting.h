@@ -14,7 +14,9 @@ namespace farfence::host {
 // A copy whose donor has none moves to another.
 class Parting {
  public:
-  Parting(ExtentMap& map, Grants& grants, Fleet& fleet, std::span<const Extent> extents, Claim claim);
+  // `cost` is how many of them need more room than the run has taken.
+  Parting(ExtentMap& map, Grants& grants, Fleet& fleet, std::span<const Extent> extents, size_t cost,
+          Claim claim);
 
   // Call after every event, and again soon, until it gives the verdict.
   std::optional<channel::Refusal> step(absl::FunctionRef<void(Extent)> on_parted, Instant now);
@@ -26,7 +28,7 @@ class Parting {
   Grants& grants_;
   Fleet& fleet_;
   std::vector<Extent> left_;
-  Claim claim_;
+  RoomClaim claim_;
   std::map<Extent, size_t> moves_;
   Standstill standstill_;
 };

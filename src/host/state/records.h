@@ -63,6 +63,7 @@ struct HostRecord {
   std::atomic<Instant> informed_at;  // See BlindSpell. Zero until a donor first answers.
   std::atomic<Duration> date_lead;   // Of a donor's date over that clock.
   std::atomic<uint32_t> donor_count;
+  std::atomic<uint64_t> configured_copies;  // The room on donors that configured reservations hold.
   alignas(kPageBytes) std::array<DonorRecord, kMaxDonors> donors;
 };
 

@@ -25,6 +25,8 @@ class Program {
   void read_everything();
   // Only while idle. `done` is given the daemon's answer.
   void commit(Extent first, Extent end, std::function<void(channel::Refusal)> done = {});
+  // Only while idle. It keeps its last extent.
+  void release_one();
   // Forks if it is free to, and stands still once the donors have made the clones.
   void stop_inside_fork(Instant until);
   [[nodiscard]] bool idle() const;

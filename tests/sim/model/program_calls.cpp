@@ -94,6 +94,12 @@ void Program::set_on_touch(Extent extent, bool on_touch) {
   process_.channel().on_touch.set(extent, on_touch);
 }
 
+void Program::release_one() {
+  const Extent extent = stage_.dice.below(kExtents);
+  if (process_.committed[extent] && process_.committed.count() > 1)
+    discard({first_page_of(extent), kExtentPages}, Kind::release);
+}
+
 void Program::discard(PageRange pages, Kind kind) {
   for (Page page = pages.first; page < pages.end(); ++page) {
     process_.latest[page] = 0;

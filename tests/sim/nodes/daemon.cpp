@@ -54,6 +54,14 @@ Daemon::Run* Daemon::open_run(const std::shared_ptr<channel::RunSpec>& spec) {
   run.spec = spec;
   run.cache = std::move(*opened);
   run.terms.commit = spec->commit;
+  fleet.reservations.restore(run.terms.room, {spec->reserve_room_bytes, spec->copies_wanted()});
+  run.terms.on_refusal = [this, spec](channel::Refusal cause, std::string_view reason) {
+    // Any of its processes may be forking too.
+    const auto processes = std::ranges::count(host.processes, spec, &Process::run);
+    const uint64_t most = processes * (processes > 1 || reason.starts_with("cannot fork") ? 2 : 1) * kExtents;
+    require(cause != channel::Refusal::capacity || most * kExtentBytes > spec->reserve_room_bytes,
+            "reservation: {} is refused room that it has reserved: {}", spec->name.view(), reason);
+  };
   run.terms.latency_class = spec->reserve_bytes != 0;
   run.terms.compress = spec->compress != 0;
   cache_thread_.wake();

@@ -35,6 +35,10 @@ uint64_t kept_bytes(const channel::RunSpec& spec, bool has_standing) {
          std::min(spec.headroom_bytes, kUnlimited);
 }
 
+Reservations::Size room_of(const channel::RunSpec& spec) {
+  return {spec.reserve_room_bytes, spec.copies_wanted()};
+}
+
 }  // namespace
 
 tl::expected<std::shared_ptr<Run>, Refused> Admission::join(const channel::Hello& hello, uint32_t user,
@@ -76,6 +80,15 @@ tl::expected<std::shared_ptr<Run>, Refused> Admission::open(RunRecord record) {
                   fmt::format("that name has a standing reservation, which is for user {}", standing->user));
   }
   if (standing != nullptr) record.spec.copies = std::max(record.spec.copies, standing->copies);
+  if (standing != nullptr && standing->room_bytes != 0) {
+    if (std::exchange(record.spec.reserve_room_bytes, 0) > standing->room_bytes ||
+        record.spec.copies > std::max(standing->copies, kLeastCopies)) {
+      return refuse(
+          Refusal::limit,
+          fmt::format("the host's `reservations` give that name room for {} copies of {}, and no more",
+                      std::max(standing->copies, kLeastCopies), format_size(standing->room_bytes)));
+    }
+  }
   record.has_standing = standing != nullptr && runs_.is_standing_free(standing->name);
   const uint64_t own_bytes = kept_bytes(record.spec, record.has_standing);
   FARFENCE_TRY(check_user(record.owner, own_bytes, nullptr).map_error(as(Refusal::limit)));
@@ -93,6 +106,7 @@ tl::expected<std::shared_ptr<Run>, Refused> Admission::open(RunRecord record) {
 Admission::Verdict Admission::complete(const std::shared_ptr<Run>& run) {
   const std::lock_guard turn(run->turn);
   if (run->admitted) return {};
+  FARFENCE_TRY(reserve_room(*run, runs_.spec_of(*run)));
   FARFENCE_TRY(await_reservation(*run).map_error(as(Refusal::reservation)));
   FARFENCE_TRY(runs_.grant(*run, runs_.spec_of(*run)).map_error(as(Refusal::host)));
   FARFENCE_TRY(processes_.hold_run(run->record.founder.pid, run).map_error(as(Refusal::host)));
@@ -110,24 +124,72 @@ Result<> Admission::change(Run& run, const Change& change) {
     return fail("the limit is below the configured reservation of {}",
                 format_size(holding.promised * kPageBytes));
   }
-  if (holding.standing && change.reserve_bytes) {
+  if ((holding.standing && change.reserve_bytes) ||
+      (change.reserve_room_bytes && room_.report(*run.terms.room).configured)) {
     return fail("'{}' has its reservation from the host's `reservations`; change it with `farfence set-host`",
                 before.name.view());
   }
   channel::RunSpec spec = before;
   spec.reserve_bytes = change.reserve_bytes.value_or(spec.reserve_bytes);
+  spec.reserve_room_bytes = change.reserve_room_bytes.value_or(spec.reserve_room_bytes);
   spec.limit_bytes = change.limit_bytes.value_or(spec.limit_bytes);
   spec.headroom_bytes = change.headroom_bytes.value_or(spec.headroom_bytes);
   spec.paging_bits_per_second = change.paging_bits_per_second.value_or(spec.paging_bits_per_second);
   spec.run_class = change.run_class.value_or(spec.run_class);
 
   FARFENCE_TRY(check_paging_rate(spec));
+  FARFENCE_TRY(reserve_room(run, spec).map_error(&Refused::reason));
+  Result<> changed = change_share(run, spec);
+  // Only now is any room given up, since it might not be had again.
+  if (change.reserve_room_bytes) room_.ask(run.terms.room, room_of(runs_.spec_of(run)));
+  return changed;
+}
+
+Result<> Admission::change_share(Run& run, const channel::RunSpec& spec) {
   FARFENCE_TRY(ask_for(run, spec));
   if (Result<> in_hand = await_reservation(run); !in_hand) {
-    FARFENCE_TRY(run.cache->change(before, clock_now()));
+    FARFENCE_TRY(run.cache->change(runs_.spec_of(run), clock_now()));
     return in_hand;
   }
   return runs_.grant(run, spec);
+}
+
+Admission::Verdict Admission::reserve_room(const Run& run, const channel::RunSpec& spec) {
+  const SharedRoom& room = run.terms.room;
+  const uint64_t before = room_.report(*room).held;
+  if (room_of(spec).extents() <= before) return {};
+  for (const Instant end = clock_now() + 2s; processes_.has_ends_to_tend() && clock_now() < end;)
+    std::this_thread::sleep_for(1ms);
+  FARFENCE_TRY(ask_for_room(run, spec).map_error(as(Refusal::limit)));
+  for (;; std::this_thread::sleep_for(500us)) {
+    const Reservations::Report report = room_.report(*room);
+    if (report.held == report.wanted || report.configured) return {};
+    if (report.refusal == Refusal::none) continue;
+    room_.ask(room, {before * kExtentBytes, spec.copies_wanted()});
+    return refuse(report.refusal,
+                  fmt::format("cannot reserve room for {}: {}", format_size(spec.reserve_room_bytes),
+                              report.refusal == Refusal::replicas
+                                  ? "too few failure domains can be reached"
+                                  : "the donors have less left" + room_.name_largest_holders()));
+  }
+}
+
+// No run may reserve what it could not commit.
+Result<> Admission::ask_for_room(const Run& run, const channel::RunSpec& spec) {
+  if (spec.commit_limit_bytes != 0 && spec.reserve_room_bytes > spec.commit_limit_bytes)
+    return fail("that is more room than its commit limit of {}", format_size(spec.commit_limit_bytes));
+  const std::lock_guard lock(judging_);
+  uint64_t extents = room_of(spec).extents();
+  for (const auto& other : runs_.all()) {
+    if (other.get() == &run || other->record.owner != run.record.owner) continue;
+    const Reservations::Report report = room_.report(*other->terms.room);
+    extents += std::max<uint64_t>(report.configured ? 0 : report.wanted, other->terms.committed_extents);
+  }
+  if (const uint64_t limit = run.terms.user->limit_extents; extents > limit)
+    return fail("that room would take its user past the host's user-commit-limit of {}",
+                format_size(limit * kExtentBytes));
+  room_.ask(run.terms.room, room_of(spec));
+  return {};
 }
 
 // It is judged as a restart with those settings would be, and saved before anything changes.

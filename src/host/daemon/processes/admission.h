@@ -17,9 +17,11 @@ struct Refused {
 class Admission {
  public:
   // `controller` is rung when the cache needs a tick.
-  Admission(Runs& runs, Processes& processes, Bell& controller, uint64_t user_reserve_bytes)
+  Admission(Runs& runs, Processes& processes, Reservations& room, Bell& controller,
+            uint64_t user_reserve_bytes)
       : runs_(runs),
         processes_(processes),
+        room_(room),
         controller_(controller),
         user_reserve_bytes_(user_reserve_bytes) {}
 
@@ -28,6 +30,7 @@ class Admission {
 
   struct Change {
     std::optional<uint64_t> reserve_bytes;
+    std::optional<uint64_t> reserve_room_bytes;
     std::optional<uint64_t> limit_bytes;
     std::optional<uint64_t> headroom_bytes;
     std::optional<uint64_t> paging_bits_per_second;
@@ -44,7 +47,11 @@ class Admission {
   tl::expected<std::shared_ptr<Run>, Refused> found(const channel::Hello& hello, uint32_t user, int pid);
   tl::expected<std::shared_ptr<Run>, Refused> open(RunRecord record);
   Verdict complete(const std::shared_ptr<Run>& run);
+  Result<> change_share(Run& run, const channel::RunSpec& spec);
   Result<> ask_for(Run& run, const channel::RunSpec& spec);
+  // On failure it has what it had.
+  Verdict reserve_room(const Run& run, const channel::RunSpec& spec);
+  Result<> ask_for_room(const Run& run, const channel::RunSpec& spec);
   Result<> await_reservation(const Run& run);
   // If the host and the run's cgroups have the memory for it.
   void displace_neighbours(const Run& run);
@@ -58,6 +65,7 @@ class Admission {
 
   Runs& runs_;
   Processes& processes_;
+  Reservations& room_;
   Bell& controller_;
   const uint64_t user_reserve_bytes_;
   std::mutex revising_;

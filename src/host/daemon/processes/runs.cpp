@@ -50,6 +50,7 @@ std::shared_ptr<Run> Runs::reopen(const RunRecord& record, std::optional<RunFile
       .user = record.owner,
       .may_take_standing = record.has_standing && standing != nullptr && standing->allows(record.owner)};
   auto run = enter(record, cache_.reopen_run(record.spec, applicant, clock_now()), std::move(file));
+  if (rooms_) rooms_->restore(run->terms.room, record.spec);
   run->admitted = true;
   return run;
 }
@@ -59,6 +60,7 @@ std::shared_ptr<Run> Runs::enter(const RunRecord& record, std::unique_ptr<CacheR
   auto run = std::make_shared<Run>();
   run->record = record;
   run->cache = std::move(cache);
+  if (rooms_) run->terms.room = rooms_->for_run(record.spec, record.owner);
   run->terms.user = terms_of(record.owner);
   run->terms.on_refusal = [this, name = record.spec.name](channel::Refusal cause, std::string_view reason) {
     refusals_.note(name.view(), cause, reason, clock_now());
@@ -172,6 +174,7 @@ void Runs::configure(std::vector<StandingReservation> standing) {
     cache_.set_standing(one.name, one.bytes);
     pass_on(one);
   }
+  configure_rooms();
   for (const auto& [token, entry] : runs_) {
     const auto run = entry.run.lock();
     if (!run) continue;
@@ -180,9 +183,26 @@ void Runs::configure(std::vector<StandingReservation> standing) {
       if (spec.limit_bytes != 0) spec.reserve_bytes = std::min(spec.reserve_bytes, spec.limit_bytes);
       std::ignore = run->cache->change(spec, clock_now());
     }
+    if (rooms_ && rooms_->is_configured(*run->terms.room)) spec.reserve_room_bytes = 0;
     apply(*run, spec);
     rewrite(*run);
   }
+}
+
+void Runs::keep_room_on_donors(Reservations& reservations) {
+  const std::lock_guard lock(mutex_);
+  rooms_.emplace(reservations);
+  configure_rooms();
+}
+
+void Runs::configure_rooms() {
+  if (!rooms_) return;
+  rooms_->configure(standing_, [&](const StandingReservation& standing) -> SharedRoom {
+    for (const auto& run : oldest_first(standing.name)) {
+      if (standing.allows(run->record.owner)) return run->terms.room;
+    }
+    return nullptr;
+  });
 }
 
 const StandingReservation* Runs::standing_for(std::string_view name) const {

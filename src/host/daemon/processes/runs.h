@@ -6,6 +6,7 @@
 #include <mutex>
 #include <set>
 
+#include "host/daemon/processes/run_rooms.h"
 #include "host/daemon/refusal_log.h"
 #include "host/paging/context.h"
 #include "host/state/losses.h"
@@ -47,6 +48,9 @@ class Runs {
         limits_(limits),
         standing_(std::move(standing)),
         losses_(losses) {}
+
+  // Before any run opens. A check of the settings has no fleet, and does without.
+  void keep_room_on_donors(Reservations& reservations);
 
   // A run that is not yet admitted. Its reservation is being gathered.
   Result<std::shared_ptr<Run>> open(const RunRecord& record, uint64_t may_hold_bytes);
@@ -100,11 +104,13 @@ class Runs {
   void apply(Run& run, const channel::RunSpec& spec) const;
   void rewrite(Run& run);
   void forget_ended();
+  void configure_rooms();
   void pass_on(const StandingReservation& standing);
   [[nodiscard]] std::vector<std::shared_ptr<Run>> oldest_first(std::string_view name) const;
   [[nodiscard]] std::shared_ptr<UserTerms> terms_of(uint32_t user) const;
 
   Cache& cache_;
+  std::optional<RunRooms> rooms_;
   const std::filesystem::path state_dir_;
   const RunLimits limits_;
   std::vector<StandingReservation> standing_;

@@ -50,14 +50,17 @@ Snapshot::Snapshot(Context& context, Loader& loader, const Outbox& outbox, Evict
       eviction_(eviction),
       relatives_(relatives),
       child_(std::move(child)),
-      claim_(claim),
+      claim_(context.fleet.room, context.run.room, claim, context.map.count_with_room(),
+             context.map.wanted()),
       repair_wait_(context.map, repair, now) {
   stage_ = ForkStage::repairing;
   child_.replicas->record.key = context.replicas.record.key;
   child_.replicas->record.ticket = context.replicas.record.ticket;
   child_.replicas->record.extra_copies = context.replicas.record.extra_copies;
+  child_.replicas->map.draw_on(context.run.room);
   if (CloneRoom::is_crowded(context.map, context.fleet))
-    room_.emplace(context.map, context.replicas.grants, context.fleet, claim, repair_wait_.standstill(), now);
+    room_.emplace(context.map, context.replicas.grants, context.fleet, claim_, repair_wait_.standstill(),
+                  now);
 }
 
 Snapshot::~Snapshot() {
@@ -150,11 +153,11 @@ std::optional<Refusal> Snapshot::clone(Outgoing& outgoing, Budget& budget, Insta
   const bool all_asked_for = clones.open_extents().size() == context_.map.open_extents().size();
   if (!all_asked_for && !ask_for_clones(budget)) return start_again(now);
   const size_t count = context_.map.count_with_room();
+  claim_.resize(count);  // Only now is it known which are shared.
   grants.send(outgoing, now);
   if (budget.ran_out()) return std::nullopt;
   if (!grants.idle()) return await_clones(now);
-  if (count != 0 && clones.totals().committed == 0 &&
-      !context_.fleet.room.leaves_room_for_repair(count, clones.wanted()))
+  if (count != 0 && clones.totals().committed == 0 && !claim_.leaves_room_for_repair())
     return on_clones_missing(now);
   for (const Extent extent : walk_on(budget, 1)) {
     if (!context_.map.whole(extent)) return start_again(now);
@@ -166,7 +169,7 @@ std::optional<Refusal> Snapshot::clone(Outgoing& outgoing, Budget& budget, Insta
 
 // The clones count as complete only if the originals are, by a view no older than the child's.
 bool Snapshot::ask_for_clones(Budget& budget) {
-  const Ceiling ceiling = context_.fleet.room.ceiling(claim_);
+  const Ceiling ceiling = claim_.ceiling();
   const std::vector<Extent> extents = walk_on(budget, 1);
   for (const Extent extent : extents) ask_for_clones(extent, ceiling);
   context_.map.refresh();

@@ -80,7 +80,7 @@ class Snapshot {
   Eviction& eviction_;
   Relatives& relatives_;
   ChildRecord child_;
-  Claim claim_;
+  RoomClaim claim_;
   ForkStage& stage_ = context_.fork;
   RepairWait repair_wait_;
   Extent next_ = 0;  // Of the walk.

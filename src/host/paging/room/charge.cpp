@@ -41,9 +41,11 @@ std::string Charge::cause_of(Refusal refusal) const {
   if (context_.fleet.room.has_ended_boots())
     return "the donors have no room left, and keep pages of hosts' ended boots; see `farfence "
            "free-ended-boots`";
-  return claim() == Claim::batch ? "the donors have no room left for the batch class; the rest is kept for "
-                                   "services and for repair"
-                                 : "the donors have no room left but what is kept for repair";
+  const char* cause = claim() == Claim::batch
+                          ? "the donors have no room left for the batch class; the rest is kept for "
+                            "services and for repair"
+                          : "the donors have no room left but what is kept for repair";
+  return cause + context_.fleet.reservations.name_largest_holders();
 }
 
 }  // namespace farfence::host

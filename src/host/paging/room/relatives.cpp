@@ -80,7 +80,8 @@ size_t Relatives::cost_of(std::span<const Extent> extents) const {
 std::optional<Refusal> Relatives::part(std::span<const Extent> extents, Instant now) {
   if (!parting_) {
     for (const Extent extent : extents) withdraw_offers(extent);
-    parting_.emplace(context_.map, context_.replicas.grants, context_.fleet, extents, charge_.claim());
+    parting_.emplace(context_.map, context_.replicas.grants, context_.fleet, extents, cost_of(extents),
+                     charge_.claim());
   }
   const auto on_parted = [&](Extent extent) {
     leave(extent);

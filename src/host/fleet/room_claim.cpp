@@ -1,0 +1,60 @@
+#include "host/fleet/room_claim.h"
+
+namespace farfence::host {
+
+RoomClaim::RoomClaim(const HostRoom& room, SharedRoom run, Claim claim, size_t extents, size_t copies)
+    : room_(room), run_(std::move(run)), claim_(claim), extents_(extents), copies_(copies) {}
+
+void RoomClaim::resize(size_t extents) {
+  if (extents == extents_) return;
+  const std::lock_guard lock(room_.state_.mutex);
+  if (std::exchange(covered_, false)) run_->claimed -= extents_;
+  extents_ = extents;
+  seek_cover();
+}
+
+void RoomClaim::seek_cover() {
+  if (covered_ || extents_ == 0 || own_part() != extents_) return;
+  covered_ = true;
+  run_->claimed += extents_;
+}
+
+Ceiling RoomClaim::ceiling() {
+  const std::lock_guard lock(room_.state_.mutex);
+  seek_cover();
+  if (covered_) {
+    FleetTable table = room_.table();
+    table.reserved = {};
+    return Room(std::move(table)).ceiling(widened_ ? Claim::repair : Claim::latency);
+  }
+  Ceiling ceiling = Room(table_without_own_part()).ceiling(claim_);
+  ceiling.reserved_heard = room_.reserved_by_others().for_each_of_two();
+  return ceiling;
+}
+
+bool RoomClaim::widen() {
+  if (!covered_ || widened_) return false;
+  const std::lock_guard lock(room_.state_.mutex);
+  return widened_ = !room_.is_too_much(room_.table().copies_wanted());
+}
+
+bool RoomClaim::leaves_room_for_repair() const {
+  if (covered_) return true;
+  const std::lock_guard lock(room_.state_.mutex);
+  FleetTable table = table_without_own_part();
+  table.add(extents_, copies_);
+  return room_.leaves_room_for_repair(Room(std::move(table)));
+}
+
+FleetTable RoomClaim::table_without_own_part() const {
+  FleetTable table = room_.table();
+  table.unreserve(wire::Reserved::of(own_part(), copies_));
+  return table;
+}
+
+uint64_t RoomClaim::own_part() const {
+  if (!run_ || run_->copies < copies_) return 0;
+  return std::min<uint64_t>(extents_, run_->unused_of(run_->held - std::min(run_->held, run_->claimed)));
+}
+
+}  // namespace farfence::host

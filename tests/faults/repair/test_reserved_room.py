@@ -1,0 +1,117 @@
+"""Room that a run has reserved on donors stays its own, and operators see the rest run out."""
+
+import re
+import sys
+
+import pytest
+
+from local_cluster import MiB, execute
+from repair.test_room_for_repair import await_down
+from runs import ask, next_line
+
+TAKER = """
+import mmap, sys
+pieces = []
+print("ready", flush=True)
+for line in sys.stdin:
+    del pieces[int(line):]
+    try:
+        while len(pieces) < int(line):
+            pieces.append(mmap.mmap(-1, 4 << 20, flags=mmap.MAP_PRIVATE))
+            pieces[-1][0] = pieces[-1][-1] = 1
+    except OSError:
+        pass
+    print(len(pieces), flush=True)
+"""
+ROOM = "64M"
+PIECES = 10  # That fit in it beside the interpreter.
+
+
+def start(rig, name, **terms):
+    program = rig.start([sys.executable, "-c", TAKER], name=name, **terms)
+    assert next_line(program) == "ready"
+    return program
+
+
+def hold(program, pieces):
+    """Gives how many it then has."""
+    return int(ask(program, str(pieces)))
+
+
+def start_hoarder(rig):
+    hoarder = start(rig, "hoarder", host=1, **{"class": "latency"})
+    assert hold(hoarder, 999) < 999
+    return hoarder
+
+
+@pytest.mark.parametrize("donors, donor_mib, commit", [(2, 128, "map"), (4, 96, "touch"), (10, 32, "map")])
+def test_no_neighbour_takes_reserved_room_through_restarts_and_a_death(make_rig, donors, donor_mib, commit):
+    rig = make_rig(donors=donors, hosts=2, donor_mib=donor_mib)
+    service = start(rig, "service", reserve_room=ROOM, commit=commit)
+    hoarder = start_hoarder(rig)
+    assert hold(service, PIECES) == PIECES
+    hold(service, 0)
+    rig.wait_for(lambda status: status["reserved_room_bytes"] >= (PIECES - 1) * 4 * MiB)
+    rig.kill("host0")
+    rig.restart(*rig.donors)
+    rig.wait_for(lambda status: rig.entry(status, "host1").get("single_copy_bytes") == 0)
+    hold(hoarder, 999)
+    rig.start_node("host0")
+    rig.await_two_copies()
+    if donors > 2:
+        rig.kill("donor1")
+        await_down(rig, "donor1")
+    hold(hoarder, 999)
+    assert hold(service, PIECES) == PIECES
+    rig.await_two_copies()
+
+
+def test_a_reservation_is_refused_unless_it_fits_and_can_be_changed(make_rig):
+    rig = make_rig(donors=3, hosts=2, donor_mib=128)
+    start(rig, "service")
+    hoarder = start_hoarder(rig)
+    refused = execute([*rig.prefix(reserve_room=ROOM), "true"], check=False)
+    assert refused.returncode == 125 and 'largest holders are "hoarder" on host1' in refused.stderr
+    assert "cannot reserve room" in rig.cli("set", "service", "--reserve-room", ROOM, check=False).stderr
+    most = hold(hoarder, 999)
+    hold(hoarder, 0)
+    rig.wait_for(lambda status: status["latency_room_bytes"] >= 64 * MiB)
+    rig.cli("set", "service", "--reserve-room", ROOM)
+    assert hold(hoarder, 999) <= most - PIECES
+    rig.cli("set", "service", "--reserve-room", "0")
+    rig.wait_for(lambda status: status["reserved_room_bytes"] == 0)
+    assert hold(hoarder, 999) >= most
+
+
+def test_configured_room_is_taken_once_it_fits_and_kept_without_a_run(make_rig):
+    rig = make_rig(donors=3, hosts=2, donor_mib=128)
+    hoarder = start_hoarder(rig)
+    rig.cli("set-host", "host0", "--reserve", f"service=8M+{ROOM}")
+    rig.await_problem("ROOM_UNRESERVED")
+    hold(hoarder, 0)
+    rig.wait_for(lambda status: any(room["reserved_bytes"] == 64 * MiB
+                                    for room in rig.entry(status, "host0").get("reserved_rooms", [])))
+    hold(hoarder, 999)
+    rig.kill("donor2")
+    rig.restart("host0")
+    await_down(rig, "donor2")
+    rig.await_two_copies()
+    hold(hoarder, 999)
+    assert hold(start(rig, "service"), PIECES) == PIECES
+
+
+def test_status_shows_the_room_that_is_left_and_who_has_the_rest(make_rig):
+    rig = make_rig(donors=3, hosts=2, donor_mib=128)
+    job, service = start(rig, "job", host=1), start(rig, "service", **{"class": "latency"})
+    hold(job, 1), hold(service, 1)
+    status = rig.status_of_all_donors()
+    assert "ROOM_LOW" not in str(status["problems"])
+    left = status["batch_room_bytes"] // (4 * MiB)
+    assert hold(job, left) == left
+    assert "REFUSED" not in str(rig.await_problem("ROOM_LOW")["problems"])
+    assert hold(job, 999) == 1 + left
+    left = rig.status_of_all_donors()["latency_room_bytes"] // (4 * MiB)
+    assert hold(service, 999) == 1 + left > 1
+    text = rig.cli("status").stdout
+    assert "Services can get 0 B more" in text and re.search(r"job +host1 +[\d.]+ [KM]iB +[\d.]+ MiB +-", text)
+    assert re.search(r'service +host0 .*largest holders are "job" on host1 \([\d.]+ MiB\), "service" on host0', text)
