@@ -312,9 +312,20 @@ def test_a_set_that_takes_over_half_a_minute_reports_its_outcome(make_rig):
 
 def test_a_pause_of_the_daemon_refuses_no_reservation(make_cgroup, rig):
     cgroup, hog = crowded_cgroup(make_cgroup, rig, 48), stopped_hog(rig, 56)
-    service = rig.spawn([*rig.prefix(reserve="48M"), "echo", "started"], preexec_fn=cgroup.enter)
-    await_gathering(rig, hog)
-    rig.pause("host0")
+
+    def pause_early_in_gathering():
+        """A reservation is rightly refused after 2 s, which a slow machine can use up before the pause."""
+        began = time.monotonic()
+        asker = rig.spawn([*rig.prefix(reserve="48M"), "echo", "started"], preexec_fn=cgroup.enter)
+        wait_until(lambda: asker.poll() is not None or is_gathering(rig, hog))
+        rig.pause("host0")
+        if time.monotonic() - began < 1:
+            assert asker.poll() is None
+            return asker
+        rig.resume("host0")
+        assert asker.wait(30) == 125
+
+    service = wait_until(pause_early_in_gathering, 120)
     time.sleep(3)
     rig.resume("host0")
     time.sleep(0.1)
