@@ -13,6 +13,7 @@ Instant Balancer::tick(Instant now) {
   std::erase_if(state_.groups, [](const std::weak_ptr<Group>& group) { return group.expired(); });
   if (!state_.watching) return next_round_;
   if (!repairs_.idle()) return next_round_;  // The last round's moves are among them.
+  if (!repairs_.thirds.idle()) return next_round_;
   claimed_ = false;
   moves_ = plan(now);
   std::ranges::shuffle(moves_, state_.random);

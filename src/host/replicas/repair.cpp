@@ -215,8 +215,9 @@ void Repair::add_copies(Extent extent, size_t count, Instant now) {
     const Ceiling ceiling = has_source ? ceiling_beside(kept) : ceiling_without_source();
     const Refusal refusal = grants_.add_copy(extent, kept, ceiling, now);
     if (refusal != Refusal::none) {
-      shortage_ = refusal;
-      if (kept.size() >= kLeastCopies) map_.make_do(extent, true);
+      const bool is_third = kept.size() >= kLeastCopies;
+      if (is_third) map_.make_do(extent, true);
+      if (!is_third || map_.waited_for(extent, Waiter::read)) shortage_ = refusal;
       return retry_later(extent, now);
     }
   }

@@ -24,7 +24,7 @@ class Repair {
   Instant run(Outgoing& outgoing, Instant now);
   void on_reply(const wire::Header& header, wire::Reader reader, Instant now);
 
-  // Why some extent cannot get the copy that it needs, if that is so.
+  // Why some extent cannot get a second copy, or a third that a fork waits for, if that is so.
   [[nodiscard]] channel::Refusal shortage() const { return shortage_; }
   // Some pages are on no donor within reach, and are not proved lost.
   [[nodiscard]] bool in_doubt() const { return inquest_.any_doubt(); }
