@@ -43,6 +43,14 @@ def test_two_modelled_deaths_hit_few_processes_after_many_deaths_and_drains():
     assert outcome["hit_percent"] < 0.2 and outcome["largest_hit_percent"] < 1.1
 
 
+@pytest.mark.parametrize("three_copies, deaths", [(0.6, 1), (1, 2)])
+def test_a_modelled_repair_makes_second_copies_before_third_ones(three_copies, deaths):
+    outcome = model("kill", hosts=10, donors=12, processes=24, stored="4G", scatter_up_to=12, writing_scans=0,
+                    reading_scans=0, faults=100, three_copies=three_copies, deaths=deaths)
+    assert outcome["finished"] and outcome["single_copy_bytes"] == 0
+    assert 0 < outcome["two_copies_seconds"] - 3 < 0.6 * (outcome["seconds"] - 3)
+
+
 def test_a_fleet_survives_a_donor():
     figures = one_machine.fleet(hosts=12, donors=6, donor_mib=128, idle_seconds=0.1)
     assert figures["accesses"] > 0 and figures["failed"] == figures["wrong_reads"] == 0

@@ -16,7 +16,7 @@ host::FleetOptions for_host(Task& host, host::FleetOptions options) {
 
 }  // namespace
 
-Process::Process(HostNode& host, uint32_t extents)
+Process::Process(HostNode& host, uint32_t extents, size_t copies)
     : Task(host.network.timeline),
       Socket(host.network, host.node),
       fleet_(host.fleet),
@@ -24,6 +24,7 @@ Process::Process(HostNode& host, uint32_t extents)
       replicas_(Mapping::zeroed(sizeof(host::PartitionRecord)), Fd(), host.fleet),
       repair_(replicas_.map, replicas_.grants, host.fleet, *this) {
   replicas_.record.ticket = kTicket;
+  replicas_.record.extra_copies = copies - kLeastCopies;
   wake();
 }
 

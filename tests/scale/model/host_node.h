@@ -17,7 +17,7 @@ class HostNode;
 // Commits its extents once woken, and relies on every page of them from then on.
 class Process final : public Task, private Socket, private host::StoredPages {
  public:
-  Process(HostNode& host, uint32_t extents);
+  Process(HostNode& host, uint32_t extents, size_t copies);
 
   [[nodiscard]] uint32_t extents() const { return extents_; }
   [[nodiscard]] bool ready() const { return ready_; }

@@ -10,6 +10,7 @@ using Pair = std::pair<Address, Address>;
 
 std::set<Pair> pairs_of(const host::ExtentMap& map) {
   std::set<Pair> pairs;
+  if (map.wanted() > 2) return pairs;
   for (const Extent extent : map.open_extents()) {
     const host::Copies order = map.read_order(extent);
     pairs.insert(
@@ -58,7 +59,13 @@ Layout layout_of(World& world) {
   std::map<Pair, double> hits;
   double pairs_of_largest = 0;
   double count_of_largest = 0;
+  double triples = 0;
+  double count_with_three = 0;
   for (Process* process : processes) {
+    if (process->map().wanted() == 3) {
+      triples += static_cast<double>(process->map().totals().by_donors.size());
+      ++count_with_three;
+    }
     const std::set<Pair> pairs = pairs_of(process->map());
     for (const Pair& pair : pairs) hits[pair] += 1 / static_cast<double>(processes.size());
     if (process->extents() < 0.9 * largest) continue;
@@ -69,9 +76,10 @@ Layout layout_of(World& world) {
   const double all_pairs = donors * (donors - 1) / 2;
   const auto shares = std::views::values(hits);
   return {.hit = std::accumulate(shares.begin(), shares.end(), 0.0) / all_pairs,
-          .worst_hit = std::ranges::max(shares),
+          .worst_hit = hits.empty() ? 0 : std::ranges::max(shares),
           .largest_hit = pairs_of_largest / count_of_largest / all_pairs,
-          .busiest_donor = busiest_donor(processes, donors)};
+          .busiest_donor = busiest_donor(processes, donors),
+          .triples = triples / std::max(count_with_three, 1.0)};
 }
 
 }  // namespace farfence::scale

@@ -11,6 +11,7 @@ struct Layout {
   double worst_hit = 0;      // The worst pair.
   double largest_hit = 0;    // The mean, of the processes within a tenth of the largest size.
   double busiest_donor = 0;  // Its misses over the mean, after skew_misses.
+  double triples = 0;        // Of donors, for the mean process with three copies.
 };
 
 // By Zipf's law, from 400,000 a second down. 14,400 processes then make 200,000 for each of 40 donors.

@@ -105,6 +105,7 @@ Json describe_layout(World& world) {
           {"worst_hit_percent", rounded(100 * layout.worst_hit)},
           {"largest_hit_percent", rounded(100 * layout.largest_hit)},
           {"busiest", rounded(layout.busiest_donor)},
+          {"triples", rounded(layout.triples)},
           {"emptiest", rounded(world.loads().front())},
           {"fullest", rounded(world.loads().back())}};
 }
@@ -161,19 +162,25 @@ Json run(const std::string& change, const WorldOptions& options, Duration limit)
   world.grant_empty_copies();
   const Duration steady_p99 = settle(world);
   const uint64_t copies_before = world.copies_made();
+  Observer observer(world);
+  Duration with_one_copy{};
   std::function<bool()> done;
   if (change == "kill") {
-    world.kill(world.donors.back());
-    done = [&] { return world.repaired(); };
+    for (uint32_t death = 1; death <= options.deaths; ++death)
+      world.kill(world.donors[world.donors.size() - death]);
+    done = [&] {
+      if (!world.repaired(kLeastCopies)) with_one_copy = observer.elapsed + kStep;
+      return world.repaired();
+    };
   } else {
     world.add_donor().store.grant_empty_copies();
     done = until_quiet(world);
   }
-  Observer observer(world);
   const bool finished = observer.run_until(done, limit);
   Json outcome{{"seed", options.seed},
                {"finished", finished},
                {"seconds", to_seconds(observer.elapsed)},
+               {"two_copies_seconds", to_seconds(with_one_copy)},
                {"steady_p99_us", micros(steady_p99)},
                {"p99_us", micros(observer.faults.quantile(0.99))},
                {"worst_second_p99_us", micros(observer.worst_p99)},
@@ -220,6 +227,9 @@ int main(int argc, char** argv) try {
   app.add_option("--scatter-up-to", options.fleet.scatters_up_to, "As the host's setting");
   app.add_option("--group-extents", options.fleet.group_extents, "Scale it with --stored")
       ->check(CLI::Range(1, 8192));
+  app.add_option("--three-copies", options.three_copies, "The share of processes that keep three")
+      ->check(CLI::Range(0.0, 1.0));
+  app.add_option("--deaths", options.deaths, "For kill. Two need --three-copies 1")->check(CLI::Range(1, 2));
   app.add_flag("--uneven", options.uneven, "Processes' sizes are log-normal, up to 7.5 groups");
   app.add_flag("!--untold", options.told, "Nodes must find the rate of their links");
   app.add_flag("!--unpaced", options.paced, "No link scheduling and no credit");

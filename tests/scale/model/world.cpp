@@ -62,16 +62,19 @@ DonorNode& World::add_donor() {
 }
 
 void World::start_processes() {
-  const uint64_t extents = options_.stored_bytes / kExtentBytes * options_.donors / 2;
+  const uint64_t copies = options_.stored_bytes / kExtentBytes * options_.donors;
+  const uint64_t extents = std::llround(static_cast<double>(copies) / (2 + options_.three_copies));
   const uint64_t count = uint64_t{options_.hosts} * options_.processes;
   if (extents < count || extents > count * kArenaExtents) {
     throw std::runtime_error(fmt::format("{} processes cannot share {} extents", count, extents));
   }
   const std::vector<uint32_t> uneven =
       uneven_sizes(count, extents, 7.5 * static_cast<double>(options_.fleet.group_extents), options_.seed);
+  Dice dice(options_.seed, 3);
   for (uint64_t index = 0; index < count; ++index) {
     HostNode& host = hosts[index % hosts.size()];
-    host.processes.emplace_back(host, options_.uneven ? uneven[index] : (extents + index) / count);
+    host.processes.emplace_back(host, options_.uneven ? uneven[index] : (extents + index) / count,
+                                dice.chance(options_.three_copies) ? 3 : 2);
     run_for(kStartUp / static_cast<int64_t>(count));
   }
   for (HostNode& host : hosts) {
@@ -103,26 +106,31 @@ void World::for_each_extent(const std::function<void(const Place&)>& visit) {
   }
 }
 
-bool World::has_two_copies(const Place& place) const {
+bool World::has_copies(const Place& place, size_t most) const {
   const host::ExtentMap& map = place.process->map();
   const auto is_full = [&](const host::Copy& copy) {
     const DonorNode& donor = *donor_at_.at(map.view()[copy.donor()].address);
     return !donor.node.dead &&
            donor.store.holds_in_full({donor::caller_id(place.host->node.number), copy.id()});
   };
-  return map.safe(place.extent) && std::ranges::count_if(map.copies(place.extent), is_full) >= 2;
+  return (most == kLeastCopies ? map.safe(place.extent) : map.whole(place.extent)) &&
+         std::cmp_greater_equal(std::ranges::count_if(map.copies(place.extent), is_full),
+                                std::min(most, map.wanted()));
 }
 
 void World::kill(DonorNode& donor) {
   donor.node.dead = true;
   for_each_extent([&](const Place& place) {
-    if (!has_two_copies(place)) harmed_.push_back(place);
+    for (const size_t copies : {kLeastCopies, kMostCopies}) {
+      if (!has_copies(place, copies)) harmed_[copies].push_back(place);
+    }
   });
 }
 
-bool World::repaired() {
-  while (!harmed_.empty() && has_two_copies(harmed_.back())) harmed_.pop_back();
-  return harmed_.empty();
+bool World::repaired(size_t copies) {
+  std::vector<Place>& harmed = harmed_[copies];
+  while (!harmed.empty() && has_copies(harmed.back(), copies)) harmed.pop_back();
+  return harmed.empty();
 }
 
 void World::forget(const DonorNode& dead) {
@@ -132,7 +140,7 @@ void World::forget(const DonorNode& dead) {
 
 uint64_t World::extents_short_of_copies() {
   uint64_t count = 0;
-  for_each_extent([&](const Place& place) { count += has_two_copies(place) ? 0 : 1; });
+  for_each_extent([&](const Place& place) { count += has_copies(place) ? 0 : 1; });
   return count;
 }
 

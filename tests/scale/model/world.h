@@ -16,7 +16,9 @@ struct WorldOptions {
   uint64_t stored_bytes = uint64_t{1536} << 30;  // On each donor: three quarters of what it lends.
   // The injected 3 µs, and 6 µs for the sockets and the code at both ends.
   net::LinkInjection link{.latency = 9us, .bits_per_second = 25'000'000'000};
-  bool uneven = false;  // Processes' sizes are log-normal, up to the 7.5 groups that 120 GiB are.
+  bool uneven = false;      // Processes' sizes are log-normal, up to the 7.5 groups that 120 GiB are.
+  double three_copies = 0;  // The share of the processes that keep so many.
+  uint32_t deaths = 1;
   host::FleetOptions fleet;
   bool paced = true;
   bool told = true;  // Nodes have their links' rate as a ceiling.
@@ -30,10 +32,11 @@ class World {
   void start_paging();
   void run_for(Duration time) { network.timeline.run_for(time); }
   DonorNode& add_donor();
-  // Notes the extents that then have one copy.
+  // Notes the extents that then lack a copy.
   void kill(DonorNode& donor);
-  // Whether each of those has two full copies on live donors again, and its host knows so.
-  bool repaired();
+  // Whether each of those has so many full copies on live donors again, or all that it wants, and its host
+  // knows so.
+  bool repaired(size_t copies = kMostCopies);
   // Once every host calls it down.
   void forget(const DonorNode& dead);
   // Until this is called, a new copy is filled in no time.
@@ -58,14 +61,15 @@ class World {
   };
 
   void start_processes();
-  [[nodiscard]] bool has_two_copies(const Place& place) const;
+  [[nodiscard]] bool has_copies(const Place& place, size_t most = kMostCopies) const;
   void for_each_extent(const std::function<void(const Place&)>& visit);
 
   WorldOptions options_;
   std::map<Address, DonorNode*> donor_at_;
   std::deque<Scan> scans_;
   std::deque<Faults> faults_;
-  std::vector<Place> harmed_;
+  std::array<std::vector<Place>, kMostCopies + 1>
+      harmed_;  // By the number of copies that they fall short of.
 };
 
 }  // namespace farfence::scale
