@@ -49,6 +49,7 @@ def test_a_modelled_repair_makes_second_copies_before_third_ones(three_copies, d
                     reading_scans=0, faults=100, three_copies=three_copies, deaths=deaths)
     assert outcome["finished"] and outcome["single_copy_bytes"] == 0
     assert 0 < outcome["two_copies_seconds"] - 3 < 0.6 * (outcome["seconds"] - 3)
+    assert outcome["seconds"] <= 3 + 1.1 * outcome["copied_bytes"] * 8 / (12 - deaths) / (0.24 * 2e9)
 
 
 def test_a_fleet_survives_a_donor():

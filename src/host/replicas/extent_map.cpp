@@ -218,6 +218,7 @@ void ExtentMap::make_way(Extent extent, const Copies& keepers) {
   });
   if (!least_use.granted) return remove(extent, least_use.id());
   spares_.emplace(extent, vacate(extent, least_use.id()));
+  note_change(extent);  // Spares count in the totals.
 }
 
 // Spares take room. Without this, an extent whose source no donor can reach would leave one on every donor.
@@ -602,7 +603,7 @@ ExtentMap::Exposure ExtentMap::exposure_of(Extent extent) const {
   exposure.unchecked = exposure.committed && std::ranges::any_of(copies_up(extent), &Copy::unchecked);
   if (exposure.committed) exposure.donors = donors_of(extent);
   exposure.missing_third = exposure.committed && wanted() > kLeastCopies && !whole(extent);
-  if (exposure.missing_third && !exposure.single) {
+  if (exposure.committed && wanted() > kLeastCopies && !exposure.single) {
     const auto is_away = [&](const Copy& copy) { return !view_[copy.donor()].up(); };
     exposure.out_of_reach =
         std::ranges::count_if(copies(extent), is_away) + std::ranges::count_if(spares(extent), is_away);
@@ -640,10 +641,10 @@ void ExtentMap::count(const Exposure& exposure, int sign) {
   totals_.sourceless += exposure.sourceless ? sign : 0;
   totals_.unchecked += exposure.unchecked ? sign : 0;
   totals_.shared += exposure.shared ? sign : 0;
-  if (exposure.missing_third) {
-    totals_.missing_third += sign;
+  if (exposure.committed && wanted() > kLeastCopies) {
+    totals_.missing_third += exposure.missing_third ? sign : 0;
     out_of_reach_ += int64_t{sign} * exposure.out_of_reach;
-    fleet_.thirds().missing += sign;
+    fleet_.thirds().missing += exposure.missing_third ? sign : 0;
     fleet_.thirds().out_of_reach += int64_t{sign} * exposure.out_of_reach;
   }
   if (exposure.committed && !exposure.shared) count_room(sign);
