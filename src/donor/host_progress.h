@@ -29,9 +29,8 @@ class HostProgress {
     if (unsafe_extents == wire::kNotCounted) return;
     const std::lock_guard lock(mutex_);
     Host& host = hosts_[id];
-    // Third copies give way to every host's second ones.
     if (note_count(host.seconds, unsafe_extents, repairs, now))
-      thirds_excused_until_ = now + wire::kHostAwayAfter;
+      seconds_advance_until_ = now + wire::kHostAwayAfter;
     note_count(host.thirds, missing_thirds, repairs, now);
   }
 
@@ -56,8 +55,7 @@ class HostProgress {
     const std::lock_guard lock(mutex_);
     const auto host = hosts_.find(id);
     const bool keeps_two = host != hosts_.end() && now < host->second.seconds.copes_until;
-    if (keeps_two && now < std::max(host->second.thirds.copes_until, thirds_excused_until_))
-      return wire::HostState::coping;
+    if (keeps_two && copes_with_thirds(host->second.thirds, now)) return wire::HostState::coping;
     if (!has_waited(now)) return wire::HostState::unknown;
     return keeps_two ? wire::HostState::keeps_two : wire::HostState::stalled;
   }
@@ -68,6 +66,7 @@ class HostProgress {
   // A host may take the first to get going, and must then keep a pace that ends within the second.
   static constexpr Duration kTimeToStart = 30s;
   static constexpr Duration kTimeToRepair = 7min;
+  static constexpr Duration kTimeToGiveWay = 5min;
 
   struct Backlog {
     uint64_t first = 0;  // The count when its trouble was known.
@@ -82,7 +81,7 @@ class HostProgress {
     Backlog thirds;
   };
 
-  // Returns whether a lasting repair has advanced.
+  // Returns whether a lasting repair has advanced, and goes on.
   bool note_count(Backlog& backlog, uint64_t unsafe_extents, uint64_t repairs, Instant now) const {
     // The audits that follow this donor's own start are no progress, or one that kept restarting would
     // vouch for a host that is stuck.
@@ -97,7 +96,13 @@ class HostProgress {
       backlog.least = unsafe_extents;
       backlog.repairs = std::max(backlog.repairs, repairs);
     }
-    return advances && now >= backlog.trouble_known_at;
+    return advances && unsafe_extents != 0 && now >= backlog.trouble_known_at;
+  }
+
+  // They give way to every host's second copies, but not for ever.
+  [[nodiscard]] bool copes_with_thirds(const Backlog& thirds, Instant now) const {
+    return now < thirds.copes_until ||
+           now < std::min(seconds_advance_until_, thirds.trouble_known_at + kTimeToGiveWay);
   }
 
   static bool is_on_time(const Backlog& backlog, uint64_t unsafe_extents, Instant now) {
@@ -110,7 +115,7 @@ class HostProgress {
 
   mutable std::mutex mutex_;
   Instant started_ = kNever;
-  Instant thirds_excused_until_{};
+  Instant seconds_advance_until_{};
   std::map<CallerId, Host> hosts_;
 };
 

@@ -280,15 +280,18 @@ TEST_F(HostProgressTest, WaitingForADonorIsAnExcuseForOneRestartsTime) {
 }
 
 TEST_F(HostProgressTest, ThirdCopiesMayWaitWhileAnotherHostMakesSecondOnes) {
-  const auto after_waiting = [&](uint64_t fewer_each_second) {
-    for (uint64_t second = 0; second < 30; ++second) {
-      progress.note({1}, 90 - second * fewer_each_second, ++repairs, now += 1s);
+  uint64_t unsafe = 400;
+  const auto after_waiting = [&](int seconds, uint64_t fewer_each_second) {
+    for (; seconds != 0; --seconds) {
+      progress.note({1}, unsafe -= fewer_each_second, ++repairs, now += 1s);
       progress.note({}, 0, 0, now, 5);
     }
     return after({});
   };
-  EXPECT_EQ(after_waiting(1), HostState::coping);
-  EXPECT_EQ(after_waiting(0), HostState::keeps_two);
+  EXPECT_EQ(after_waiting(30, 1), HostState::coping);
+  EXPECT_EQ(after_waiting(30, 0), HostState::keeps_two);
+  EXPECT_EQ(after_waiting(200, 1), HostState::coping);
+  EXPECT_EQ(after_waiting(60, 1), HostState::keeps_two);
 }
 
 TEST_F(HostProgressTest, FreesAreNoProgress) {
