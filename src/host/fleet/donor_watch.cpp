@@ -61,6 +61,10 @@ void DonorWatch::judge_silence(DonorIndex index, Instant now) {
   // The grace starts again when a host that was cut off gets back in touch, or it would repair everything.
   const bool past_grace = donor.absences.on_silence(std::max(silent_since, cut_off_at_), now) > grace;
   DonorView view = state_.view[index];
+  // Otherwise writes would find the dead donors of a rack one after another, and wait for each.
+  for (size_t other = 0; view.up() && other < donors_.size(); ++other) {
+    if (state_.view[other].domain == view.domain) donors_[other].pulse.hurry(now);
+  }
   view.health = past_grace ? Health::down : Health::silent;
   view.expected = now < donor.expected_until && !donor.absences.are_a_habit();
   // One that died short of memory would otherwise hold the whole fleet's ceiling down until it returned.
