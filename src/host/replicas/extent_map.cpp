@@ -23,6 +23,16 @@ bool same_but_for_load(DonorView one, const DonorView& other) {
   return one == other;
 }
 
+// It counts no further than an extent can need.
+size_t domains_up_in(const FleetView& fleet) {
+  absl::InlinedVector<uint32_t, kMostCopies> domains;
+  for (const DonorView& donor : fleet) {
+    if (domains.size() == kMostCopies) break;
+    if (donor.up() && std::ranges::count(domains, donor.domain) == 0) domains.push_back(donor.domain);
+  }
+  return domains.size();
+}
+
 // Decides between copies that are equally good to read, so that a group's two donors share its reads.
 uint16_t lot_of(Extent extent, DonorIndex donor) { return scramble(uint64_t{extent} << 16 | donor); }
 
@@ -100,6 +110,7 @@ bool ExtentMap::take_view() {
   if (std::exchange(fleet_revision_, fleet_revision) == fleet_revision) return false;
   const bool found_strays = take_strays();  // First, so that the view has their donors.
   FleetView before = std::exchange(view_, fleet_.view());
+  domains_up_ = domains_up_in(view_);
   before.resize(view_.size());
   for (Walk& walk : walks_) walk.before.resize(view_.size());
   if (std::ranges::equal(before, view_, same_but_for_load)) return found_strays;
@@ -360,7 +371,8 @@ size_t ExtentMap::domains_of(const Copies& copies) const {
 }
 
 size_t ExtentMap::domains_for_write(Extent extent) const {
-  return states()[extent].makes_do ? kLeastCopies : wanted();
+  if (!committed(extent)) return wanted();
+  return states()[extent].makes_do ? kLeastCopies : std::clamp(domains_up_, kLeastCopies, wanted());
 }
 
 void ExtentMap::make_do(Extent extent, bool makes_do) {

@@ -256,6 +256,7 @@ class ExtentMap {
   std::map<CopyOfExtent, PageSet> unread_;  // Of copies that have some, but not all.
   absl::btree_set<CopyOfExtent> to_read_back_;
   FleetView view_;
+  size_t domains_up_ = 0;
   std::deque<Walk> walks_;
   uint64_t fleet_revision_ = 0;
   uint64_t revision_ = 0;

@@ -139,7 +139,7 @@ void Repair::reconcile(Extent extent, Instant now) {
   if (map_.written(extent) && std::ranges::none_of(copies, &Copy::granted)) lose_all(extent, now);
 
   // A write needs only places to go. The copying can wait to see whether the donor comes back.
-  if (map_.waited_for(extent, Waiter::write) && map_.write_targets(extent).empty())
+  if (map_.waited_for(extent, Waiter::write) && map_.domains_of(map_.write_targets(extent)) < map_.wanted())
     add_copies(extent, map_.wanted(), now);
   const bool urgent = map_.waited_for(extent, Waiter::read);
   const bool in_grace = std::ranges::any_of(copies, [&](const Copy& copy) {
