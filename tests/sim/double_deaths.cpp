@@ -27,8 +27,7 @@ Duration work_for(World& world, Duration time) {
     world.stir(10);
     stage.schedule.run_for(std::min<Duration>(time, 10ms + (stage.now() - start) / 4));
     world.for_each_process([&](const Process& process) {
-      if (keeps_three(process))
-        longest = std::max({longest, process.program->longest_read, process.program->longest_write});
+      if (keeps_three(process)) longest = std::max(longest, process.program->longest_unless_forking);
     });
   }
   return longest;

@@ -71,6 +71,8 @@ Instant Program::step(Thread& thread) {
     if (!thread.plan.empty()) {
       if (allowed(thread.plan.back()) && !perform(thread.plan.back(), thread)) return kNever;
       if (std::exchange(thread.may_await_room, false)) thread.waiting_since = kNever;
+      if (!std::exchange(thread.held_by_fork, false))
+        longest_unless_forking = std::max(longest_unless_forking, stage_.now() - thread.waiting_since);
       Duration& longest = thread.plan.back().write ? longest_write : longest_read;
       longest = std::max(longest, stage_.now() - std::exchange(thread.waiting_since, kNever));
       thread.plan.pop_back();
@@ -125,6 +127,7 @@ bool Program::perform(Access access, Thread& thread) {
   if (touch == Memory::Touch::blocked) {
     thread.asleep = true;
     thread.may_await_room |= access.write && process_.promises.may_lack_room(process_);
+    thread.held_by_fork |= access.write && process_.channel().holds.forking;
     thread.waiting_since = std::min(thread.waiting_since, stage_.now());
     process_.bells.on_fault();
     return false;

@@ -42,6 +42,7 @@ class Program {
   bool may_fork = false;
   Duration longest_read{};
   Duration longest_write{};
+  Duration longest_unless_forking{};  // Of either. A fork that has to begin again holds writes for as long.
 
  private:
   struct Access {
@@ -56,6 +57,7 @@ class Program {
     std::vector<Access> plan;  // Last first.
     bool asleep = false;
     bool may_await_room = false;  // Such a wait has a bound of its own.
+    bool held_by_fork = false;
     Instant waiting_since = kNever;
   };
   struct Call {
