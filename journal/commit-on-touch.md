@@ -33,6 +33,8 @@ Kuzu 0.11.3, from Node and with its own defaults, loaded 150,000 edges and gave 
 
 **A mapping makes no call.** The process sets a bit for each extent. Reads of such extents get write-protected zeros, so a program that reads a large `calloc` takes no room. A stale fault could then poison a page just as it came into use, which the simulator found. The daemon now marks the page and looks again.
 
+At first a new daemon searched only committed extents for mapped pages, and so missed those zeros. If the process dropped one and touched it at once, the daemon mapped it, then read of the drop, and lost track of it. The recorded check saw a discard that did nothing, and an `mremap` that lost a write, in 5 of 23 runs. The simulator has a search of its own, and could not.
+
 **The failure is a signal from the evictor.** Poison gives a truer `SIGBUS`, and `EFAULT` in a system call. But it needs an absent page and stops reads too, so a refused write to a shared page would hide what the page holds. A signal cannot interrupt the kernel's own copy, hence the kill at the second refusal.
 
 **A capacity refusal waits longer while a donor is away.** The ceiling falls with a donor, so a restart of 15 s would otherwise kill programs after 5.

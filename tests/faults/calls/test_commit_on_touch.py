@@ -52,8 +52,8 @@ INTERPRETER_MIB = 16
 NO_MEMORY = "Cannot allocate memory"
 
 
-def start(rig, *lines, commit="touch", **terms):
-    prefix = rig.prefix(attach="at-once", limit="2M", commit=commit, **terms)
+def start(rig, *lines, commit="touch", limit="2M", **terms):
+    prefix = rig.prefix(attach="at-once", limit=limit, commit=commit, **terms)
     program = rig.spawn([*prefix, sys.executable, "-c", PROGRAM], stderr=subprocess.PIPE)
     do(program, *lines)
     return program
@@ -90,6 +90,15 @@ def test_room_follows_what_is_written_through_a_restart(make_rig):
     do(program, "memory.madvise(mmap.MADV_DONTNEED)", "has(64, 0)")
     await_held(rig, 0, INTERPRETER_MIB)
     assert ask(start(rig, commit="map"), "allocate(32 << 10)") == NO_MEMORY
+
+
+def test_a_new_daemon_finds_the_pages_that_have_no_room(make_rig):
+    """It could otherwise map one again just after the process has dropped it, and then lose track of it."""
+    rig = make_rig()
+    start(rig, "allocate(32)", "memory.find(b'x') < 0", limit=None, reserve="48M")
+    rig.restart("host0")
+    rig.await_health()
+    wait_until(lambda: rig.partitions()[0]["resident_bytes"] >= 32 * MiB, what="its pages to be counted")
 
 
 def test_the_librarys_commit_still_commits(make_rig):

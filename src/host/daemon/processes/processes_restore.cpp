@@ -37,6 +37,13 @@ bool fill_holes(const RecordFile& stored) {
   return true;
 }
 
+absl::btree_set<Extent> extents_in_use(const ExtentMap& map, const channel::Channel& channel) {
+  absl::btree_set<Extent> extents = map.open_extents();
+  for (Extent at = 0; (at = channel.on_touch.find(true, at, kArenaExtents)) < kArenaExtents; ++at)
+    extents.insert(at);
+  return extents;
+}
+
 // Begins the tasks in order.
 void run_side_by_side(size_t count, const std::function<void(size_t)>& task) {
   std::atomic<size_t> next = 0;
@@ -182,7 +189,7 @@ Result<std::shared_ptr<ServedProcess>> Processes::take_over(Survivor survivor,
   }
 
   auto arena = std::move((*retaken)->arena);
-  auto resident = arena->resident(evictor.tid, replicas->map.open_extents());
+  auto resident = arena->resident(evictor.tid, extents_in_use(replicas->map, (*retaken)->link.channel()));
   auto task = Task::process(client.pid);
   if (evictor.is_ending()) {
     bury(*replicas);
