@@ -23,6 +23,21 @@ The controller keeps its old measure of a stall, since more cache cures none of 
 
 Status does not warn of slow misses. What is slow depends on the service, so that threshold is in the alert rules.
 
+## Cost
+
+`farfence bench misses --size 256M --threads 1 16 --writes 0 --duration 1s`, eight runs of each build in turn, on ten cores of a busy 32-core virtual AMD EPYC. Medians, and ranges:
+
+| | Without the stamps | With them |
+|---|--:|--:|
+| One thread: a miss's p50, µs | 29 (27-32) | 30.5 (28-35) |
+| One thread: its p99, µs | 82 (71-92) | 81.5 (68-104) |
+| 16 threads: thousand misses a second | 122 (114-138) | 122.5 (112-132) |
+
+The ranges overlap, but a cost of about 1 µs for a lone miss cannot be ruled out. It was not timed on a quiet machine, or with a full host.
+
+With 256 threads that only miss, `top` gave a p99 of 2.6 ms, and `explain` had 56 threads waiting for a worker, 51 for a frame, 11 for a donor and 7 for the link.
+The workers seemed only 69% busy, since a visit counts for at most the pool's patience. So they count as the bottleneck from 35%.
+
 ## What it gets wrong
 
 - If the whole daemon is paused, its workers may read the reports before they are counted. Only spinning threads and misses in flight then show the pause.

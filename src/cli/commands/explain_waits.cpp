@@ -13,7 +13,8 @@ namespace {
 // A wait is worth a remedy if it is several times a usual miss, and takes a noticeable part of a thread.
 constexpr double kLongWaitSeconds = 100e-6;
 constexpr double kLeastThreads = 0.01;
-constexpr double kBusy = 0.7;
+constexpr double kBusyCores = 0.7;
+constexpr double kBusy = 0.35;  // Of workers or a link, whose load comes in bursts.
 
 struct Cause {
   const char* key;
@@ -52,14 +53,14 @@ std::string remedy_for(std::string_view cause, const Json& run) {
     if (run.value("paging_bits_per_second", 0.0) != 0)
       return "That includes its own cap: raise its `--paging-rate`.";
     return fmt::format("This host's link was {} busy. {}", percent(link),
-                       link >= kBusy / 2
+                       link >= kBusy
                            ? "Cap the first of those runs with `farfence set --paging-rate`, or move it."
                            : "So the delay is in the network, or on a donor's link.");
   }
   if (cause == "donor")
     return "Look for overload, pauses or lost packets on the first of those donors, or `farfence drain` it.";
   return fmt::format("The host's cores were {} busy. {}", percent(cores),
-                     cores >= kBusy
+                     cores >= kBusyCores
                          ? "Raise this run's CPU weight, or move the first of those to another host."
                          : "So its own CPU quota or affinity is too small for its threads.");
 }

@@ -6,7 +6,7 @@
 
 namespace farfence::host {
 
-Duration CoreWaits::look(int pid) {
+Duration CoreWaits::look(int pid, bool is_older) {
   constexpr size_t kMostAtOnce = 64;
   const std::filesystem::path tasks = "/proc/" + std::to_string(pid) + "/task";
   std::map<int, Thread> earlier = std::exchange(threads_, {});
@@ -30,7 +30,7 @@ Duration CoreWaits::look(int pid) {
     Duration::rep ran = 0;  // Documentation/scheduler/sched-stats.rst
     Duration::rep waited = 0;
     if (thread.is_evictor || !(std::ifstream(task / "schedstat") >> ran >> waited)) continue;
-    added += std::max(Duration(waited) - thread.waited.value_or(Duration(waited)), Duration{});
+    added += std::max(Duration(waited) - thread.waited.value_or(Duration(is_older ? waited : 0)), Duration{});
     thread.waited = Duration(waited);
   }
   return added;

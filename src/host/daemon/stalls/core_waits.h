@@ -11,7 +11,8 @@ namespace farfence::host {
 class CoreWaits {
  public:
   // What has been added since the last look. Of many threads it reads a few in turn, so theirs comes late.
-  Duration look(int pid);
+  // In a process that is older than the daemon, each thread counts only from its first reading.
+  Duration look(int pid, bool is_older);
 
  private:
   struct Thread {

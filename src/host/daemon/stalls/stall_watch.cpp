@@ -103,7 +103,8 @@ std::map<channel::RunToken, StallWatch::RunUse> StallWatch::use_since_last_perio
     watched.counted.faults = static_cast<double>(counts.faults);
     watched.counted.bytes_in = static_cast<double>(counts.pages_read * kPageBytes);
     watched.counted.bytes_out = static_cast<double>(counts.pages_written * kPageBytes * spec.copies_wanted());
-    if (origin.taking_over) earlier.try_emplace(evictor, watched);
+    watched.taken_over = origin.taking_over;
+    if (watched.taken_over) earlier.try_emplace(evictor, watched);
   });
 
   std::map<channel::RunToken, RunUse> use = runs_waits_;
@@ -117,7 +118,8 @@ std::map<channel::RunToken, StallWatch::RunUse> StallWatch::use_since_last_perio
     watched.core_waits = std::move(before.core_waits);
     RunUse added = watched.counted;
     added.add(before.counted, -1);
-    added.waits[static_cast<size_t>(WaitFor::core)] = to_seconds(watched.core_waits.look(pids[evictor]));
+    added.waits[static_cast<size_t>(WaitFor::core)] =
+        to_seconds(watched.core_waits.look(pids[evictor], watched.taken_over));
     use[watched.run].add(added);
   }
   return use;

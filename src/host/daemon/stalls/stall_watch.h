@@ -60,6 +60,7 @@ class StallWatch {
 
   struct Watched {
     channel::RunToken run{};
+    bool taken_over = false;
     RunUse counted;  // Since it attached.
     CoreWaits core_waits;
   };
