@@ -28,6 +28,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [plain-faults](plain-faults.md) | A plain fault takes no lock |
 | [stripes](stripes.md) | A large process has 32 userfaultfds |
 | [evictors](evictors.md) | A busy process has several evictors, and write-backs go by donor |
+| [crowds](crowds.md) | Many threads queue for frames outside the lock; what bounds a lone miss |
 | [walks](walks.md) | Memory calls, forks and restarts work a little at a time |
 | [nudges](nudges.md) | An unmodified thread spins in a signal handler instead of sleeping |
 | [miss-timeline](miss-timeline.md) | Where a miss's time goes on a full host |

@@ -17,4 +17,7 @@ A thread that came back for one page kept its turn for 16 faults, though it had 
 
 **What is left.** The link gives the program 650-1,000 frames a second, so a fair wait is 0.3-0.45 s. A timed access can also miss on the heap, and then waits twice. That is too near the test's second to call it fixed.
 
+A later trace of every fault, on a busy machine, showed the threads served in turn. Once its four neighbours were running, the program got about 300 frames a second, which is near its share of the link. About 260 faults were waiting,
+so a fair wait is 0.9 s. No order of the queue can keep that under a second: it would take more of the link. The test failed in 10 of 12 runs there.
+
 **Test.** `test_each_of_many_threads_gets_its_turn_in_a_small_cache_on_a_slow_link` in `tests/faults/hosts/test_unrelated_stalls.py`, expected to fail.
