@@ -134,6 +134,7 @@ void Assistants::assist(Assistants* self, uint32_t evictor) {
     }
   }
   --channel.assistants;
+  if (self->oldest_waiting()) ring_evictors(channel);
 }
 
 }  // namespace farfence::client
