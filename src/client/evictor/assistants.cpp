@@ -134,7 +134,6 @@ void Assistants::assist(Assistants* self, uint32_t evictor) {
     }
   }
   --channel.assistants;
-  if (self->oldest_waiting()) ring_evictors(channel);
 }
 
 }  // namespace farfence::client

@@ -135,7 +135,6 @@ void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, ui
     for (uint32_t i = 0; i < pages.size(); ++i) staged_[end + i] = {step.pages.first + i, &pages[i], false};
     move(step.pages.first, end, pages);
     end += pages.size();
-    if (end % 3 == 0) sys(SYS_sched_yield);
   }
   if (end != first) settle(first, end, __rdtsc() - began);
   Departure::settle(evictor);

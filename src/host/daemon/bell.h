@@ -20,9 +20,7 @@ inline bool drain_eventfd(int fd) {
   return preadv2(fd, &part, 1, -1, RWF_NOWAIT) > 0;
 }
 
-inline void wake_futex(std::atomic<uint32_t>& word, uint32_t most = INT32_MAX) {
-  syscall(SYS_futex, &word, FUTEX_WAKE, most);
-}
+inline void wake_futex(std::atomic<uint32_t>& word) { syscall(SYS_futex, &word, FUTEX_WAKE, INT32_MAX); }
 
 // Tells one thread that it has work. Costs a system call only if that thread is asleep.
 class Bell {

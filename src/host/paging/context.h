@@ -178,7 +178,7 @@ struct Context : PartitionParts {
   uint64_t pages_written = channel.statistics.pages_written;
 
   // Waking another CPU takes as long as a miss, so it waits until the lock is released.
-  uint32_t orders_to_announce = 0;
+  bool order_to_announce = false;
   bool answer_to_announce = false;
 
   ForkStage fork = ForkStage::none;

@@ -252,13 +252,13 @@ void Partition::maintain(Lane& lane, Instant now) {
   // This worker is about to be busy, so what is left is offered to another.
   const bool more = loader_.has_fresh() || (!shipment.items.empty() && due <= now);
   const bool unblocked = faults_.any_waiting() && (settled || progress() != before);
-  const uint32_t orders = std::exchange(context_.orders_to_announce, 0);
+  const bool ordered = std::exchange(context_.order_to_announce, false);
   const bool answered = std::exchange(context_.answer_to_announce, false);
   publish(now);
   lock.unlock();
 
   lane.outgoing.flush(lane.sender);
-  if (orders != 0) context_.surroundings.announce_orders(orders);
+  if (ordered) context_.surroundings.ring_evictor();
   if (answered) context_.surroundings.wake_caller();
   if (unblocked || frame_queue_.can_move()) context_.surroundings.wake_for_faults();
   if (more) context_.surroundings.wake_for_upkeep();

@@ -77,7 +77,6 @@ class Surroundings {
   virtual void wake_for_faults() = 0;  // To call serve.
   virtual void wake_for_upkeep() = 0;  // To call maintain.
   virtual void ring_evictor() = 0;
-  virtual void announce_orders(uint32_t /*count*/) { ring_evictor(); }
   virtual void wake_caller() = 0;  // The mailbox has an answer.
   virtual void stop_process(std::string_view reason) = 0;
 

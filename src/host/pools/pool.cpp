@@ -36,7 +36,6 @@ bool Pool::step(Worker& worker) {
     }
   }
 
-  if (help_out(worker, now)) return true;
   // 3. A process with a hint, a fault or a timer gets a turn.
   if (!leaves_turns_to_another(worker, now) && take_turn(worker, look_for_work(worker, now), now))
     return true;

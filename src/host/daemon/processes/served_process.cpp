@@ -214,10 +214,10 @@ void ServedProcess::signal_upkeep(const Pool& pool) {
   host_.threads.listen(pool, origin_.link.doorbell.get(), pooled_.number());
 }
 
-void ServedProcess::announce_orders(uint32_t count) {
+void ServedProcess::ring_evictor() {
   std::atomic<uint32_t>& bell = origin_.link.channel().evictor_bell;
   ++bell;
-  wake_futex(bell, count);
+  wake_futex(bell);
 }
 
 void ServedProcess::wake_caller() { wake_futex(origin_.link.channel().mailbox.answered); }

@@ -103,8 +103,7 @@ class ServedProcess final : private Surroundings, private FaultSource {
 
   void wake_for_faults() override { pooled_.wake_for_faults(); }
   void wake_for_upkeep() override { pooled_.wake_for_upkeep(); }
-  void ring_evictor() override { announce_orders(INT32_MAX); }
-  void announce_orders(uint32_t count) override;
+  void ring_evictor() override;
   void wake_caller() override;
   void stop_process(std::string_view reason) override;
   Result<ChildRecord> expect_child() override;

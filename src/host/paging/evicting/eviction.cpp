@@ -439,7 +439,7 @@ void Eviction::announce(size_t index) {
   orders_[index].issued = ++last_number_;
   ++busy_;
   context_.channel.orders[index].issued.store(last_number_, std::memory_order_release);
-  ++context_.orders_to_announce;
+  context_.order_to_announce = true;
 }
 
 void Eviction::order_discard(PageRange pages) {
