@@ -481,6 +481,25 @@ TEST_F(FleetTest, ANameThatADonorUsesAlreadyIsNeitherFreedNorGivenAgain) {
   EXPECT_NE(wire::CopyId{fleet_.copies.add_on(0).id}, next);
 }
 
+TEST_F(FleetTest, ADenialHoldsOnlyForThePagesAndVersionsThatWereAskedFor) {
+  Commitment commitment = commit(1);
+  ASSERT_EQ(verdict_within(commitment, 1s), channel::Refusal::none);
+  const Copy target = replicas_.map.copies(0)[0];
+  const wire::Version old = fleet_.next_version();
+  Inquest inquest(replicas_.map, fleet_);
+  inquest.doubt(0);
+  ASSERT_TRUE(run_until([&] { return inquest.question_for(0, target, 0).census != 0; }, 1s));
+  const auto proved_by_next_sync = [&](const ExtentVersions& lacking) {
+    inquest.note_denial(0, inquest.question_for(0, target, 0), lacking);
+    return inquest.proves_loss(0, target.id());
+  };
+  EXPECT_TRUE(proved_by_next_sync({old}));
+  EXPECT_FALSE(proved_by_next_sync({old, old}));  // That one named no source.
+  EXPECT_TRUE(proved_by_next_sync({old, old}));
+  EXPECT_TRUE(proved_by_next_sync({0, old}));
+  EXPECT_FALSE(proved_by_next_sync({0, fleet_.next_version()}));
+}
+
 TEST_F(FleetTest, ACopyThatWasGrantedByTheWrongDonorCanBeKeptThere) {
   Commitment commitment = commit(1);
   ASSERT_EQ(verdict_within(commitment, 1s), channel::Refusal::none);

@@ -35,8 +35,10 @@ Copies Inquest::yet_to_deny(Extent extent, wire::CopyId target) const {
 }
 
 Inquest::Question Inquest::question_for(Extent extent, const Copy& target, uint64_t turn) {
-  Question question{
-      .target = target.ref, .setbacks = map_.setbacks(extent, target.id()), .census = census_for(extent)};
+  Question question{.target = target.ref,
+                    .setbacks = map_.setbacks(extent, target.id()),
+                    .census = census_for(extent),
+                    .last_version = fleet_.next_version()};
   Copies& sources = question.sources;
   std::ranges::copy_if(yet_to_deny(extent, target.id()), std::back_inserter(sources), [&](const Copy& copy) {
     return copy.ref != target.ref && map_.view()[copy.donor()].up();
@@ -54,14 +56,20 @@ Inquest::Question Inquest::question_for(Extent extent, const Copy& target, uint6
   return question;
 }
 
-void Inquest::note_denial(Extent extent, const Question& question) {
+void Inquest::note_denial(Extent extent, const Question& question, const ExtentVersions& lacking) {
   doubt(extent);
   Doubt& doubt = doubts_.at(extent);
+  PageSet pages;
+  for (uint32_t offset = 0; offset < kExtentPages; ++offset) pages[offset] = lacking[offset] != 0;
+  std::erase_if(doubt.denials, [&](const Denial& old) {
+    return old.target == question.target.id &&
+           ((pages & ~old.pages).any() || std::ranges::max(lacking) > old.last_version);
+  });
   if (question.census == 0 || question.census != doubt.census) return;
   const auto note = [&](CopyRef by) {
     std::erase_if(doubt.denials,
                   [&](const Denial& old) { return old.by == by && old.target == question.target.id; });
-    doubt.denials.push_back({by, question.target.id, question.setbacks});
+    doubt.denials.push_back({by, question.target.id, question.setbacks, pages, question.last_version});
   };
   note(question.target);
   for (const Copy& source : question.sources) note(source.ref);

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "host/replicas/extent_map.h"
+#include "host/replicas/stored_pages.h"
 
 namespace farfence::host {
 
@@ -17,8 +18,9 @@ class Inquest {
   // What a sync asks for the copy `target`.
   struct Question {
     CopyRef target{};
-    uint64_t setbacks = 0;  // Of the target, when its wanted versions were noted.
-    uint64_t census = 0;    // Zero if none was complete by then.
+    uint64_t setbacks = 0;           // Of the target, when its wanted versions were noted.
+    uint64_t census = 0;             // Zero if none was complete by then.
+    wire::Version last_version = 0;  // The host's, by then.
     Copies sources;
     bool hands_on = false;  // The first of them is leaving.
   };
@@ -31,8 +33,9 @@ class Inquest {
 
   // Its sources are up, and have yet to deny. If a sync cannot name them all, `turn` picks some.
   [[nodiscard]] Question question_for(Extent extent, const Copy& target, uint64_t turn);
-  // The target and every source said that they have none of the pages that the target still lacks.
-  void note_denial(Extent extent, const Question& question);
+  // The target and every source said that they have none of the pages that the target still lacks. Earlier
+  // denials lapse unless they were of all these pages, since the target may have found more damage.
+  void note_denial(Extent extent, const Question& question, const ExtentVersions& lacking);
   // Whether the pages that `target` lacks are lost. With no target, whether all the extent's pages are.
   [[nodiscard]] bool proves_loss(Extent extent, wire::CopyId target = 0);
 
@@ -41,6 +44,8 @@ class Inquest {
     CopyRef by{};
     wire::CopyId target = 0;
     uint64_t setbacks = 0;
+    PageSet pages;
+    wire::Version last_version = 0;  // It says nothing of later ones.
   };
   struct Doubt {
     uint64_t request = 0;  // The fleet's last before it arose.

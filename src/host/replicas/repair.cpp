@@ -292,7 +292,7 @@ void Repair::start_sync(Extent extent, const Copy& target, Job& job, Instant now
     const DonorView& donor = map_.view()[copy.donor()];
     return wire::SyncSource{.address = donor.address, .copy = copy.id(), .generation = donor.generation};
   });
-  sync.request.last_version = fleet_.next_version();
+  sync.request.last_version = sync.question.last_version;
   sync.id = own_part_of(sync.request.last_version);  // Never repeated, even by the next daemon.
   sync.started = sync.due = now;
 }
@@ -350,15 +350,15 @@ void Repair::on_reply(const wire::Header& header, wire::Reader reader, Instant n
 
 void Repair::finish_sync(Extent extent, const Sync& sync, const wire::SyncResult& result, Instant now) {
   const wire::CopyId target = sync.request.copy;
-  const auto& wanted = sync.request.wanted;
-  std::vector<uint32_t> lacking;
+  ExtentVersions lacking{};
   for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
-    if (wanted[offset] != 0 && wire::has_bit(result.lacking, offset)) lacking.push_back(offset);
+    if (wire::has_bit(result.lacking, offset)) lacking[offset] = sync.request.wanted[offset];
   }
+  const bool lacks_nothing = lacking == ExtentVersions{};
   const bool undisturbed = map_.setbacks(extent, target) == sync.question.setbacks;
   const Copy copy = *map_.find(extent, target);
   if (copy.unfilled && result.sources_asked > 1) map_.note_unread(extent, target);
-  if (undisturbed && lacking.empty() && copy.forgery == Forgery::none) {
+  if (undisturbed && lacks_nothing && copy.forgery == Forgery::none) {
     if (!sync.question.sources.empty()) fleet_.repairs.count_copy();
     inquest_.close(extent);
     return map_.set_audited(extent, target, sync.request.depth);
@@ -373,10 +373,9 @@ void Repair::finish_sync(Extent extent, const Sync& sync, const wire::SyncResult
     return find_detour(extent, target, now);
   }
   if (!undisturbed) return;
-  if (lacking.empty()) return find_detour(extent, target, now);  // Its forged pages cannot be mended.
-  inquest_.note_denial(extent, sync.question);
-  if (!inquest_.proves_loss(extent, target)) return;
-  for (const uint32_t offset : lacking) pages_.lose(first_page_of(extent) + offset, wanted[offset]);
+  if (lacks_nothing) return find_detour(extent, target, now);  // Its forged pages cannot be mended.
+  inquest_.note_denial(extent, sync.question, lacking);
+  if (inquest_.proves_loss(extent, target)) lose(extent, lacking);
 }
 
 // Two donors that this host reaches may be unable to reach each other. A further copy is then tried, and
@@ -400,6 +399,10 @@ void Repair::lose_all(Extent extent, Instant now) {
   if (versions == ExtentVersions{}) return inquest_.close(extent);
   inquest_.doubt(extent);
   if (!inquest_.proves_loss(extent)) return retry_later(extent, now);
+  lose(extent, versions);
+}
+
+void Repair::lose(Extent extent, const ExtentVersions& versions) {
   for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
     if (versions[offset] != 0) pages_.lose(first_page_of(extent) + offset, versions[offset]);
   }

@@ -67,6 +67,7 @@ class Repair {
   void finish_sync(Extent extent, const Sync& sync, const wire::SyncResult& result, Instant now);
   void find_detour(Extent extent, wire::CopyId stranded, Instant now);
   void lose_all(Extent extent, Instant now);
+  void lose(Extent extent, const ExtentVersions& versions);
   void finish(Extent extent);
   void end_job(Extent extent);
   void retry_later(Extent extent, Instant now);
