@@ -51,6 +51,9 @@ The targets are three times native for the save, and three times the steady p99.
 
 The child visits keys in the order of their hashes, so it misses for nearly each key unless nearly all pages stay. With room for them it missed once for each page, one at a time, which was half of its time. Blocks remove most of that.
 
+On a full host the child gets its frames only as a neighbour writes pages back, and evicts meanwhile. With blocks, a heap of 14,500 pages then took 59,000 to 278,000 fetches on a loaded machine.
+So blocks now pause for a second after each eviction, which gave 17,000 to 62,000. The last two rows are from before that. The test first had such a neighbour, and so timed the link. Only the simulated test has one now.
+
 **The p99 misses its target.** In the graph's trace at 384 MiB, 132 of the 155 queries that took over 4 ms arrived in the first 60 ms. The `fork` stops a server of one thread for 20 to 40 ms, which is about 1% of such a save.
 So a quicker save has a worse p99 for the same stall, though that row was not traced. The mix has more slow queries between 0.1 and 0.6 s, probably while donors copy each extent for its first write.
 Neither cause is the cache's.

@@ -18,7 +18,6 @@ def test_a_snapshot_fetches_each_page_about_once_when_the_limit_is_the_reservati
     client = redis.Redis(unix_socket_path=str(socket))
     client.execute_command("DEBUG", "POPULATE", KEYS, "key", 200)
     rig.cli("set", "store", "--limit", "16M")
-    rig.neighbour("dirty", 128)
     client.bgsave()
 
     def has_saved():

@@ -45,7 +45,8 @@ void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant 
   } else if (absence == Absence::fresh && now >= frames_scarce_until_) {
     ahead.ranges.push_back(block_to_fill(page));
     ahead.for_write = write;
-  } else if (absence == Absence::remote && ahead.ranges.empty() && account_.has_headroom_to_fill()) {
+  } else if (absence == Absence::remote && ahead.ranges.empty() && now >= frames_scarce_until_ &&
+             account_.has_headroom_to_fill()) {
     // A snapshot reads everything, in no order.
     ahead.ranges.push_back({page - page % kFetchedTogether, kFetchedTogether});
     ahead.stored_only = true;
