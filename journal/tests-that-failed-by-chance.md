@@ -20,3 +20,4 @@ Finishing the second sending would have kept the slot from its program's next wr
 - **In the system,** a `fork` that looked for room had 4 s of patience in all, where an allocation has 4 s for each donor that leaves. Both now ask `Fleet::waited_for_donors`.
 - **In the test,** a donor took 0.02 to 0.8 s to load, and was killed every 0.3 s on average. So some never answered for 7 s, two were down together, and the other two had no room. That refusal is right.
   The test still kills the same donors after the same pauses, also as they start. But it lets the host see one that it has not looked at for a second.
+  That is gentler, so a second case never waits, as before, and is judged on everything but refusals.

@@ -38,7 +38,8 @@ def test_300_modelled_hosts_fill_a_new_donor_and_then_stop():
 
 
 def test_two_modelled_deaths_hit_few_processes_after_many_deaths_and_drains():
-    outcome = model("age", hosts=10, donors=40, processes=48, stored="1600M", group_extents=128, uneven=True, changes=12)
+    outcome = model("age", hosts=10, donors=40, processes=48, stored="1600M", group_extents=128, uneven=True,
+                    changes=12)
     assert outcome["single_copy_bytes"] == 0 and outcome["fullest"] <= 1.15
     assert outcome["hit_percent"] < 0.2 and outcome["largest_hit_percent"] < 1.1
 

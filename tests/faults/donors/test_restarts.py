@@ -45,7 +45,8 @@ def test_every_donor_stays_dead_for_a_while(rig):
     rig.verify()
 
 
-def test_donors_restart_at_random_moments(rig):
+@pytest.mark.parametrize("may_stay_away", [False, True])
+def test_donors_restart_at_random_moments(rig, may_stay_away):
     rig.load(roles="rwsaf")
     dice = random.Random(1)
     seen_at = dict.fromkeys(rig.donors, time.monotonic())
@@ -58,14 +59,14 @@ def test_donors_restart_at_random_moments(rig):
         victims = dice.sample(rig.donors, dice.randint(1, 2))
         for donor in victims:
             # One that is killed as it starts, again and again, is away for so long that refusals are right.
-            if time.monotonic() - seen_at[donor] > 1:
+            if not may_stay_away and time.monotonic() - seen_at[donor] > 1:
                 wait_until(lambda: is_up(donor))
                 seen_at[donor] = time.monotonic()
         rig.kill(*victims)
         for donor in victims:
-            rig.start_node(donor, own_session=True)
+            rig.start_node(donor, own_session=not may_stay_away)
     rig.await_progress()
-    rig.verify()
+    rig.verify(full=may_stay_away)
 
 
 def test_a_restart_with_its_pages_copies_nothing(pair):
