@@ -11,7 +11,8 @@ Parting::Parting(ExtentMap& map, Grants& grants, Fleet& fleet, std::span<const E
     : map_(map),
       grants_(grants),
       fleet_(fleet),
-      claim_(fleet.room, map.run_room(), claim, cost, map.wanted()) {
+      claim_(fleet.room, map.run_room(), claim, cost, map.wanted()),
+      admitted_(cost == 0) {
   std::ranges::copy_if(extents, std::back_inserter(left_), [&](Extent extent) { return map.shared(extent); });
   if (!left_.empty()) grants.begin_parting();
 }
@@ -21,6 +22,7 @@ std::optional<Refusal> Parting::step(absl::FunctionRef<void(Extent)> on_parted, 
   if (left_.empty()) return Refusal::none;
   standstill_.step(now);
   const Ceiling ceiling = claim_.ceiling();
+  if (!std::exchange(admitted_, true) && !claim_.leaves_room_for_repair()) return Refusal::capacity;
   const size_t first = left_.size() - std::min(left_.size(), kAtOnce);
   for (size_t index = left_.size(); index-- > first;) {
     const Extent extent = left_[index];

@@ -29,6 +29,7 @@ class Parting {
   Fleet& fleet_;
   std::vector<Extent> left_;
   RoomClaim claim_;
+  bool admitted_;
   std::map<Extent, size_t> moves_;
   Standstill standstill_;
 };
