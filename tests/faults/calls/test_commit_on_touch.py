@@ -111,10 +111,13 @@ def test_the_librarys_commit_still_commits(make_rig):
 
 
 def test_a_write_waits_for_room_to_return(make_rig):
-    rig = make_rig(donor_mib=64)
+    """While a donor is away, it does so for a minute."""
+    rig = make_rig(donors=4, donor_mib=64)
+    rig.kill("donor3")
     program = start(rig, "allocate(16)", "write(4, 1)")
     ballast = fill_donors(rig)
     tell(program, "write(16, 2)")
+    wait_until(lambda: any(each["waits_for"] == "room on the donors" for each in rig.partitions()))
     ballast.kill()
     assert next_line(program) == "None"
     do(program, "has(16, 2)")
