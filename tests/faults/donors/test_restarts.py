@@ -64,7 +64,7 @@ def test_donors_restart_at_random_moments(rig, may_stay_away):
                 seen_at[donor] = time.monotonic()
         rig.kill(*victims)
         for donor in victims:
-            rig.start_node(donor, own_session=not may_stay_away)
+            rig.start_node(donor, own_session=True)
     rig.await_progress()
     rig.verify(full=may_stay_away)
 
