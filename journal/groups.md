@@ -29,12 +29,12 @@ Each extent went to two random donors, so a large process had extents on every p
 | That, scaled up by arithmetic | 51 s | 99 s |
 | A read's p99 in its worst second | 70 µs | 68 µs |
 
-The floor for the hits is one pair in 780, or 0.128%, and eight for 120 GiB. The floor for repair is scattering's: groups reach it for the first 20 s, and later a few sources finish alone.
+The repairs were timed before groups were placed by fresh loads. The floor for the hits is one pair in 780, or 0.128%, and eight for 120 GiB. The floor for repair is scattering's: groups reach it for the first 20 s, and later a few sources finish alone.
 
 ## On 40 real donors
 
 `two_deaths.py deaths`, with 48 programs of 64 MiB on four hosts: every process was on one pair, or 0.13%, against 2.3% scattered. The fullest donor had 1.25 times the mean, against 1.04.
-Two donors were destroyed, and just the programs that `at-risk` had named ended: one, against four.
+Two donors were destroyed, and just the programs that `at-risk` had named ended: one, against four. A second run of groups, with fresh loads, gave the same figures.
 
 `two_deaths.py costs`, twice each in turn on ten cores: a lone scan read 2,280-2,770 MiB/s, against 1,620-2,780 scattered. The first `fork` of 512 MiB on donors of 640 took 0.6 s, against 0.02, and left the process on five pairs. Later ones were as quick.
 

@@ -21,8 +21,13 @@ Only the last was built.
 - **Memory that is freed.** The frees wait for the heartbeat that reserves their room again, which costs one round trip.
 - **All donors restart while the host is away.** The number is in the host's record in each store.
 
+## Checks
+
+The simulator's seeds from 6000000001 and 6500000001 reserve room while neighbours fill the donors, nodes restart and a donor dies. With the ceiling left as it was, 7 of 30 refuse reserved room. As built, one of 1,120 does: the first case below.
+
 ## What is left
 
+- The fleet keeps no room in each domain for third copies. In seed 6000000540 a run with three copies in three domains loses one of a domain's two donors, and is then refused reserved room. The other donor there appears to have been filled by repairs.
 - A neighbour's ceiling rests on loads that may be 6 s old. If a reservation is made and spent within that time, on donors that were already past the lowered ceiling, the neighbour can take a little of the room kept for repair.
 - Ceilings are the same part of every donor, so a reservation can hold back up to one more extent on each.
 - Holders are named by heartbeats, so another host's are up to 2 s old, and only its largest run is known.
