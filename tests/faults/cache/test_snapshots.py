@@ -2,7 +2,7 @@
 
 import redis
 
-from local_cluster import execute, wait_until
+from local_cluster import MiB, execute, wait_until
 
 KEYS = 200_000  # Of 200 bytes each, so a page holds many.
 
@@ -18,6 +18,7 @@ def test_a_snapshot_fetches_each_page_about_once_when_the_limit_is_the_reservati
     client = redis.Redis(unix_socket_path=str(socket))
     client.execute_command("DEBUG", "POPULATE", KEYS, "key", 200)
     rig.cli("set", "store", "--limit", "16M")
+    wait_until(lambda: rig.partitions("store")[0]["resident_bytes"] < 17 * MiB)
     client.bgsave()
 
     def has_saved():
