@@ -18,6 +18,13 @@ def test_workers_that_write_are_paged_in_a_cgroup_that_is_half_full_of_local_mem
     assert ask(pool.process, "reap") == "0", "a process was killed"
 
 
+@pytest.mark.known_bug("small-workers-overfill-a-cgroup", shows="was killed", depends_on_timing=True)
+def test_so_are_workers_whose_parent_was_too_small_to_attach(make_cgroup, rig):
+    pool = Tenant(rig, "pool", "fill 12", cgroup=make_cgroup(96), attach="late").process
+    answers = pool.communicate("fork-writer 1500\n" * 10 + "reap\n")[0].split()
+    assert answers[10:] == ["0"], "a process was killed"
+
+
 def test_a_restart_takes_none_of_a_rationed_parents_dirty_pages_for_clean(make_cgroup, make_rig):
     """They are write-protected, as clean ones are, and the donors have never had them."""
     cgroup, rig = make_cgroup(80), make_rig(cache="256M")
