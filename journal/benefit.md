@@ -85,6 +85,7 @@ Simulated, 128 MiB, seeds 2 to 4, `--pace 0.5 --settle 20 --seconds 40`. Each ro
   That curve also counts the pages that it reads ahead, so a job that is mostly a scan proves little, whether or not it is called one.
 - **Trades.** A graph service with a few thousand touches a second was slowed by 2% at 16% misses, so a job that gained 5% outbid it. Its p99 was ruined all the same. Whether a service uses a frame is now judged by its share of misses, and no price buys such a frame.
   In `gainers` only the last row changed: the loop misses 70% instead of 37%, and the mostly cold service 0.3% instead of 1.4%.
+  In `swinging`, with seed 7, the unluckiest loop is now 5.7% slower than under an equal split, against 4.9%. That misses the target of 5%.
 - **Buffers.** They now count for any service that has lately freed memory. One that only fills its reservation still claims nothing beyond it.
 
 Seeds 11 to 14, which we had not looked at, gave 32 scenes with a worst second of 4.2%, and at most three reversals of a quota. Seeds 5 and 6 had one scene at 5.2%.
