@@ -145,7 +145,9 @@ class Verdict:
 
     def _check_reservation(self, recorder, samples):
         """Samples start once the recorder has touched more than it reserved."""
-        freeing = [sample["resident_bytes"] < sample["reserved_bytes"] for sample in samples if sample["frees"]]
+        # Only its own accesses fill the frames that it has freed, so a recorder that stands still shows nothing new.
+        at_work = {sample["events"]: sample for sample in samples if sample["frees"]}.values()
+        freeing = [sample["resident_bytes"] < sample["reserved_bytes"] for sample in at_work]
         self.figures["samples_short_by_own_frees"] += sum(freeing)
         self._require(2 * sum(freeing) <= len(freeing), "reservation", f"{recorder.name} stayed short after its frees")
 

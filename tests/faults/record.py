@@ -124,7 +124,7 @@ class Recorder:
         def sample():
             # Neither of the kernel's counts is atomic, so a shortfall must show in two readings in a row.
             first = self.resident_bytes()
-            return {"reserved_bytes": reserved, "frees": frees,
+            return {"reserved_bytes": reserved, "frees": frees, "events": frees and int(self.progress().sum()),
                     "resident_bytes": first if first >= reserved else self.resident_bytes()}
 
         self.stop_watching()

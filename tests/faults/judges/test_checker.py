@@ -19,7 +19,7 @@ AT_TWO = {**HEALTHY, "health": "warn", "missing_third_bytes": 1, "hosts": [{"mis
 
 def reading(time, pages, frees):
     """Of a recorder that has reserved ten pages."""
-    return {"time": time, "resident_bytes": pages * PAGE, "reserved_bytes": 10 * PAGE, "frees": frees}
+    return {"time": time, "resident_bytes": pages * PAGE, "reserved_bytes": 10 * PAGE, "frees": frees, "events": time}
 
 
 def broken(record, then=(FINISHED,), child=None, resident=(), status=(), frees=False, evictions=(), copies=2,
