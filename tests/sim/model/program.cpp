@@ -127,7 +127,6 @@ bool Program::perform(Access access, Thread& thread) {
   if (touch == Memory::Touch::blocked) {
     thread.asleep = true;
     thread.may_await_room |= access.write && process_.promises.may_lack_room(process_);
-    thread.held_by_fork |= access.write && process_.channel().holds.forking;
     thread.waiting_since = std::min(thread.waiting_since, stage_.now());
     process_.bells.on_fault();
     return false;

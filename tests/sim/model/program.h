@@ -42,7 +42,7 @@ class Program {
   bool may_fork = false;
   Duration longest_read{};
   Duration longest_write{};
-  Duration longest_unless_forking{};  // Of either. A fork that has to begin again holds writes for as long.
+  Duration longest_unless_forking{};  // Of either, but for writes that a resumed fork held.
 
  private:
   struct Access {
@@ -105,6 +105,7 @@ class Program {
   std::optional<Drop> drop_;
   Actor dropper_;
   bool forking_ = false;
+  bool fork_was_resumed_ = false;
   bool awaits_child_ = false;
   Instant fork_at_ = kNever;
   uint32_t forks_ = 0;

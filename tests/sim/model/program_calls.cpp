@@ -220,6 +220,7 @@ void Program::begin_fork(Instant stop_until) {
 }
 
 void Program::renew_snapshot() {
+  fork_was_resumed_ = true;
   ask(Kind::fork_begin, {}, [this](Refusal refusal) {
     if (refusal != Refusal::none) {
       stage_.note(process_.name, "loses a child that cannot be served");
@@ -234,6 +235,9 @@ void Program::renew_snapshot() {
 
 void Program::end_fork(std::function<void(Refusal)> done) {
   forking_ = process_.channel().holds.forking = false;
+  if (std::exchange(fork_was_resumed_, false)) {
+    for (Thread& thread : threads_) thread.held_by_fork |= thread.asleep && thread.plan.back().write;
+  }
   wake_held_threads();
   ask(Kind::fork_end, {}, std::move(done));
 }
