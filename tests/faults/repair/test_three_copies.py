@@ -13,7 +13,7 @@ from local_cluster import MiB, wait_until
 from record import PATIENCE
 from repair.test_rescue import destroy
 from repair.test_room_for_repair import await_down, objection
-from repair.test_two_deaths import at_risk, holders
+from repair.test_two_deaths import holders
 from test_mixed_faults import hinder
 
 GROWER = """
@@ -39,9 +39,16 @@ def await_one_triple(rig, dead=()):
     return wait_until(triple, PATIENCE, what="the program's copies to be on three donors")
 
 
+def exposed_extents(rig, donors):
+    """The tickets of those that have two copies, on just these donors."""
+    one, other = [store.extents(rig.store(donor)).keys() for donor in donors]
+    return [ticket for ticket in one & other if ticket % 2 == 0]
+
+
 @pytest.mark.parametrize("seed", map(int, os.environ.get("FAULT_SEEDS", "1").split()))
 def test_two_donors_are_destroyed_at_once_among_other_faults(make_rig, seed):
     rig = make_rig(donors=5)
+    rig.OWN_SESSIONS = True  # So that nodes start promptly on full cores.
     kept = [rig.recorder("plain", plain=True, roles="rwsf", copies=3), rig.recorder("library", roles="rwsa", copies=3)]
     exposed = rig.clean_recorder("two-copies", size=64 * MiB)
     for recorder in kept:
@@ -49,11 +56,12 @@ def test_two_donors_are_destroyed_at_once_among_other_faults(make_rig, seed):
     dice = random.Random(seed)
     for turn in range(2):
         rig.await_progress() if turn else kept[0].await_progress()
-        victims = dice.sample(rig.donors, 2)
-        while not turn and at_risk(rig, *victims) != {"two-copies"}:
-            victims = dice.sample(rig.donors, 2)
         rig.await_health()
+        victims = dice.sample(rig.donors, 2)
+        while not turn and len(exposed_extents(rig, victims)) < 2:  # The balancer might move one in time.
+            victims = dice.sample(rig.donors, 2)
         rig.restart(*victims, empty=True)
+        rig.status_of_all_donors()  # With a third one away, forks would be refused.
         exposed.do("work")
         for _ in range(4):
             end = hinder(rig, dice)
