@@ -104,6 +104,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 |---|---|
 | [replicas](replicas.md) | Two copies, no coordinator, and one repair operation |
 | [scatter](scatter.md) | Copies are scattered over all donors |
+| [three-copies](three-copies.md) | The number of copies is a term of the run |
 | [groups](groups.md) | Each process lives on few pairs of donors |
 | [reserved-room](reserved-room.md) | A run reserves donors' room as a number, not as copies |
 | [fleet-table](fleet-table.md) | Donors share one table, and one function gives its room |

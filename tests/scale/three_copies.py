@@ -38,7 +38,10 @@ for line in sys.stdin:
 
 
 def repair_seconds(rig, deaths):
-    """From the kill of the fullest donors until no page lacks a second copy, and until none lacks any."""
+    """From the kill of the fullest donors until no page lacks a second copy, and until none lacks any.
+
+    Each look takes about 1.5 s while a donor is dead, and the second figure needs one more.
+    """
     def lacks(*keys):
         host = rig.node("host0")
         return any(host.get(key) for key in keys)
