@@ -20,7 +20,7 @@ MaybeFailure attach_with(std::string_view stated) {
   if (stated.find_first_not_of('\0', sizeof(farfence_options)) != std::string_view::npos)
     return Failure{FARFENCE_ERROR_INVALID, Message({"an option needs a later release of libfarfence"})};
   farfence_options options{};
-  std::copy_n(stated.data(), std::min(stated.size(), sizeof options), reinterpret_cast<char*>(&options));
+  std::copy_n(stated.begin(), std::min(stated.size(), sizeof options), reinterpret_cast<char*>(&options));
   const std::string_view name = options.name != nullptr ? options.name : program_invocation_short_name;
   if (options.name != nullptr && name.size() > Name::kCapacity) {
     return Failure{FARFENCE_ERROR_INVALID, Message({"a name can have 64 bytes at most"})};

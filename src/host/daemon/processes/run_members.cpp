@@ -1,8 +1,7 @@
 #include "host/daemon/processes/run_members.h"
 
-#include <absl/strings/escaping.h>
+#include <openssl/crypto.h>
 
-#include <cstring>
 #include <optional>
 #include <thread>
 
@@ -33,11 +32,11 @@ std::optional<channel::RunToken> token_of(int pid) {
   channel::RunToken token;
   for (std::string entry; std::getline(environment, entry, '\0');) {
     if (!entry.starts_with(channel::kRunVariable)) continue;
-    const std::string bytes =
-        absl::HexStringToBytes(entry.substr(channel::kRunVariable.size(), 2 * sizeof token));
-    if (bytes.size() != sizeof token) break;
-    std::memcpy(&token, bytes.data(), sizeof token);
-    return token;
+    const std::string digits = entry.substr(channel::kRunVariable.size(), 2 * sizeof token);
+    size_t parsed = 0;
+    const int is_hex = OPENSSL_hexstr2buf_ex(reinterpret_cast<uint8_t*>(&token), sizeof token, &parsed,
+                                             digits.c_str(), '\0');
+    return is_hex == 1 && parsed == sizeof token ? std::optional(token) : std::nullopt;
   }
   return std::nullopt;
 }
