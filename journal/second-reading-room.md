@@ -28,6 +28,16 @@ None of these was seen to happen.
 **Wrong guesses.** Several tests go on right after a donor's restart, though heartbeats are seconds apart. That is safe, since a host hears every donor afresh before it answers `status`.
 Nor can the balancer move a group in `test_two_deaths_take_just_the_runs_that_were_named`: half of one does not fit under that fleet's mean.
 
+## Later changes, up to `6d69342`
+
+| Test | Verdict |
+|---|---|
+| Random restarts have a second case that never waits | As strict again, but for refusals, and donors now load sooner |
+| Double deaths excuse only a resumed fork's writes | That is now just the open bug |
+| Two deaths among other faults lose two extents, and wait until the victims answer; a write is seen to wait for room | Both chances above are dealt with. The further faults begin a little later |
+| The real store's snapshot has lost its dirty neighbour | **Looser,** after it failed. Only the cache's simulator now shows a snapshot's headroom coming back from a neighbour |
+| The checker counts a recorder's shortfall after its own frees once for each step of its work | Slightly looser, and right: only its own accesses refill those frames. Each eviction is judged as before |
+
 ## Promises
 
 Each known issue in the README's tables has its mark. We found no diary in what the manual gained. Five statements said too much, and are mended:
