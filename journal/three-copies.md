@@ -57,5 +57,6 @@ At full size the last would be about 190 s, which was not run. The largest group
 
 - No room is kept for third copies, and status's `repairable_loss` speaks only of second ones.
 - `drain` checks that third copies fit in all, not that the room is in the right domains. If it is not, the drain waits, and nothing is given up.
+- While any host lacks a second copy, a write whose only third place is a donor at the latency class's ceiling goes on at two. The simulator lost such pages once, with one donor paused and two more destroyed. It now waits out the pause on donors that full.
 - A third rescue has the same rank as a second.
 - Services' p99 beside three-copy writers was not measured.
