@@ -60,3 +60,9 @@ A store needed more records than bodies. It has sixteen for each, and reads only
 
 - A huge mapping is far only for its first 128 GiB. Programs known to make one fill it from the bottom. Scattered use needs either a table between addresses and extents, in every place that converts them, or page numbers wider than the queues and hints have.
 - Shared clones count once in the sum of hosts' extents, so a repair that fails to share them uses room that nobody has kept. A relative waits 10 s for another's repair, and then makes its own.
+
+## A pause that killed a child
+
+An independent check paused one of four donors for 8 s, while a parent rewrote what it shared with its child. Both fitted the fleet, but not three donors, and the child was killed after a second.
+A parent now first waits out an outage, as any write does. Waiting only while the donor was away was not enough, since it comes back empty and copies must move to it.
+With donors of 128 MiB, heaps of 72 and 76 MiB were killed before and live now. One of 80 MiB, which fills that fleet to its last extents, is still killed after the minute.

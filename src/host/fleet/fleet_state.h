@@ -91,6 +91,7 @@ struct FleetState {
   uint64_t last_upheaval = 0;  // The last request before a donor was found to have lost something.
   Instant last_tick{};
   Instant last_departure{};  // When a donor last ceased to be up.
+  Instant uneven_until{};    // Copies may still be moving back to a donor that was down.
   bool watching = false;     // Until then, partitions may still restore copies, even of a gone donor.
 };
 

@@ -70,6 +70,14 @@ bool HostRoom::is_overcommitted() const {
   return is_too_much(std::max(table().copies_wanted(), others_copies + own_copies));
 }
 
+bool HostRoom::is_short_by_an_outage() const {
+  const std::lock_guard lock(state_.mutex);
+  const auto is_away = [](const DonorView& donor) {
+    return donor.up() ? donor.coming_extents != 0 : donor.health != Health::gone;
+  };
+  return state_.last_tick < state_.uneven_until || std::ranges::any_of(state_.view, is_away);
+}
+
 bool HostRoom::has_ended_boots() const {
   const std::lock_guard lock(state_.mutex);
   for (size_t donor = 0; donor < state_.view.size(); ++donor) {

@@ -18,6 +18,8 @@ class HostRoom {
   // Whether donors are still taking memory, and would then be large enough for so many extents. One that gets
   // no more stops saying that it takes any.
   [[nodiscard]] bool may_fit_later(size_t extents, size_t copies) const;
+  // Whether a donor is away, has only just come back, or is still taking its memory.
+  [[nodiscard]] bool is_short_by_an_outage() const;
   // As when a host has returned whose room was given to others, because it was forgotten.
   [[nodiscard]] bool is_overcommitted() const;
   // Whether donors keep pages of any host's ended boot.

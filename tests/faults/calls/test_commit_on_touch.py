@@ -164,6 +164,19 @@ def test_a_parent_keeps_its_grants_and_a_fork_takes_room_for_dirty_pages(make_ri
     assert "what its parent has written since the fork" in parent.communicate(timeout=PATIENCE)[1]
 
 
+def test_a_parent_waits_out_a_donors_absence_before_it_has_a_child_killed(make_rig):
+    rig = make_rig(donors=4, donor_mib=128)
+    rig.kill("donor3")
+    parent = start(rig, "allocate(24)", "write(24, 1)", "has(24, 1)", "fork('has(24, 1)')")
+    ballast = fill_donors(rig)
+    tell(parent, "write(24, 2)")
+    wait_until(lambda: any(each["waits_for"] == "room on the donors" for each in rig.partitions()))
+    rig.outlast_grace()
+    ballast.kill()
+    assert next_line(parent) == "None"
+    do(parent, "reap()", "has(24, 2)")
+
+
 def test_mremap_takes_room_only_for_what_it_moves(make_rig):
     rig = make_rig(donor_mib=128)
     program = start(rig, "allocate(32)", "write(32, 1)")

@@ -161,18 +161,19 @@ void WriteRoom::note_refusal(Extent extent, Need& need, Instant now) {
     need.hopeless = now - need.since >= kPatienceWithOutage;
     return;
   }
+  if (need.refusal == Refusal::capacity && context_.fleet.room.is_short_by_an_outage() &&
+      now - need.since < kPatienceWithOutage - kPatience) {
+    need.refused_since = kNever;
+    need.hopeless = false;
+    return;
+  }
   need.refused_since = std::min(need.refused_since, now);
   if (now - need.refused_since >= kPatienceOfParent && relatives_.reclaim(extent)) {
     if (context_.run.on_refusal)
       context_.run.on_refusal(need.refusal, "cannot keep a child's memory apart: " + need.cause);
     need.refused_since = now;
   }
-  const bool donor_is_away = std::ranges::any_of(context_.map.view(), [](const DonorView& donor) {
-    return !donor.up() && donor.health != Health::gone;
-  });
-  need.hopeless =
-      now - need.refused_since >= kPatience &&
-      (need.refusal != Refusal::capacity || !donor_is_away || now - need.since >= kPatienceWithOutage);
+  need.hopeless = now - need.refused_since >= kPatience;
 }
 
 // Returns whether there was any.
