@@ -43,7 +43,8 @@ std::optional<Invitation> decode_invitation(std::string_view entry) {
 std::string_view find_library(std::string_view preloads, std::string_view library) {
   for (;;) {
     const size_t end = std::min(preloads.find_first_of(": "), preloads.size());
-    if (end == library.size() && preloads.starts_with(library)) return {preloads.data(), end};
+    if (end == library.size() && preloads.starts_with(library))
+      return {preloads.begin(), preloads.begin() + end};
     if (end == preloads.size()) return {};
     preloads.remove_prefix(end + 1);
   }

@@ -244,7 +244,7 @@ void Repair::start_move(Extent extent, std::vector<Move>& moves, Instant now) {
            (!offer.group || offer.group.get() == &map_.groups().of(extent));
   });
   if (move == moves.end() || !map_.has_room(extent) || !map_.whole(extent) || jobs_.contains(extent)) return;
-  const Move taken = *move;
+  const Move taken = std::move(*move);
   moves.erase(move);
   const wire::CopyId leaving = std::ranges::find(copies, taken.from, &Copy::donor)->id();
   if (fleet_.balancer.claim_move(taken) &&
