@@ -65,4 +65,5 @@ A store needed more records than bodies. It has sixteen for each, and reads only
 
 An independent check paused one of four donors for 8 s, while a parent rewrote what it shared with its child. Both fitted the fleet, but not three donors, and the child was killed after a second.
 A parent now first waits out an outage, as any write does. Waiting only while the donor was away was not enough, since it comes back empty and copies must move to it.
-With donors of 128 MiB, heaps of 72 and 76 MiB were killed before and live now. One of 80 MiB, which fills that fleet to its last extents, is still killed after the minute.
+With donors of 128 MiB, heaps of 72 and 76 MiB were killed before and live now. One of 80 MiB, which fills that fleet to its last extents, was still killed even after a minute.
+So long a wait after the return also broke the simulator's bound on recovery, and it is 10 s.

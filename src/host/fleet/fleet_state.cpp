@@ -40,7 +40,7 @@ void FleetState::update(DonorIndex donor, const DonorView& changed) {
     for (LastWord& word : words) word.directory_digest = 0;
   }
   if (view[donor].up() && !changed.up()) last_departure = last_tick;
-  if (view[donor].health == Health::down && changed.up()) uneven_until = last_tick + 1min;
+  if (view[donor].health == Health::down && changed.up()) uneven_until = last_tick + 10s;
   view[donor] = changed;
   ++revision;
 }
