@@ -27,6 +27,12 @@ in `bench failure`, which does not confine donors, the query p99 was 0.17-0.19 m
 
 Among the kept rows the differences are within the spread, which follows whether two spinning readers happen to share a core.
 
+## The large case
+
+`bench full-host --services 3 --threads 8 --rate 6000 --size 2G --jobs 2 --job-size 10G --donors 8 --warm-up 1 --only killed --until-repaired`, three times at `68be283d`, on a quiet AMD guest of 32 vCPUs, over the simulated link.
+The eight donors share eight cores, and use them all. About 6.5 GiB had two copies again after **9.2, 10.4 and 10.4 s**, grace included, so the target of 8 s is missed. The cause is probably the one above.
+Meanwhile the access p99 was 93-97 µs, the query p99 2.0-2.2 ms and the longest read 18-32 ms, and scans made 0.55-0.59 GiB/s. No older version was timed beside it.
+
 ## For each core
 
 With no other load, three donors repaired 2 GiB at their share of the link, 12 Gbit/s each. That took 3.5-4.0 core-seconds at both ends, or 4.4-5.0 Gbit/s a core, and a quarter of it was waking threads:
