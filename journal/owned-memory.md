@@ -37,7 +37,8 @@ Both donors had mapped all their bodies before each signal, and no host was conn
 
 On a machine under heavy load, the records of 2 TiB took 0.5-1.3 s in six restarts. Leaving 2 TiB of mapped huge pages would add about 0.9 s, by extrapolation.
 
-90 GiB was not measured: filling such a store outlasted a run's limit, as cold memory took 1.5-2.7 s a GiB there.
+`tests/scale/full_donor.py 10 90` ran once at `b4d6f481`, on a quiet AMD guest. A restart took 0.029 s at 10 GiB and 0.137 s at 90, and after a kill 0.028 and 0.118 s.
+That slope gives 2.3-2.8 s for 2 TiB, against the target of 2. Two thirds of it are the old process's exit. Taking 90 GiB of cold memory took 130 s.
 
 ## Resizing
 
