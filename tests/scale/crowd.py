@@ -1,13 +1,6 @@
-#!/usr/bin/python3
-"""Fills one host with checking programs until SIGINT or SIGTERM, then prints what they saw as JSON.
+"""Programs that check every value they read, and time each second."""
 
-phases.py reads that. Of the 48 processes, one is a busy graph service whose latency is followed, 36 are quiet ones,
-and 11 are scans that rewrite what they read.
-"""
-
-import argparse
 import json
-import signal
 import subprocess
 import sys
 import tempfile
@@ -66,30 +59,3 @@ def finish(programs):
             for figure in ["longest_read_us", "longest_write_us"] + ["access_p99_us"] * (program is programs[0]):
                 second[figure] = max(second.get(figure, 0), line[figure])
     return record
-
-
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--socket", help="the host daemon's")
-    parser.add_argument("--pace", type=float, default=1, help="1 is 380 queries and 3 MiB of scans a second")
-    args = parser.parse_args()
-
-    programs = [Program(args.socket, {"name": "probe", "reserve": "8M", "limit": "8M"}, "graph", size="32M",
-                        rate=200 * args.pace, warm_up=4)]
-    programs += [Program(args.socket, {"name": f"service{index}", "reserve": "2M", "limit": "2M"}, "graph", size="8M",
-                         rate=5 * args.pace, warm_up=1) for index in range(36)]
-    programs += [Program(args.socket, {"name": f"scan{index}", "limit": "4M"}, "scan", size="16M", rewrite=True,
-                         rate=args.pace) for index in range(11)]
-    endings = [signal.SIGINT, signal.SIGTERM]
-    signal.pthread_sigmask(signal.SIG_BLOCK, endings)
-    # One that has died is reported at the end, with the rest.
-    wait_until(lambda: all(program.process.poll() is not None or program.is_warm() for program in programs), PATIENCE)
-    print("All are warm.", file=sys.stderr, flush=True)
-    signal.sigwait(endings)
-    record = finish(programs)
-    print(json.dumps(record))
-    return record["failed"] != 0
-
-
-if __name__ == "__main__":
-    sys.exit(main())

@@ -11,7 +11,7 @@ import sys
 import time
 from pathlib import Path
 
-from usage import cpu_seconds, kernel_bytes, machine_cpu_seconds, sockets
+from usage import cpu_seconds, kernel_bytes, machine_cpu_seconds, sockets, stolen_seconds
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "system"))
 from local_cluster import FARFENCE, MiB  # noqa: E402
@@ -23,14 +23,15 @@ PERIOD = 2
 def follow(daemon):
     """Returns the signal that ended the watch, or None if the daemon ended by itself."""
     def clocks():
-        return time.time(), cpu_seconds([daemon.pid]), machine_cpu_seconds()
+        return time.time(), cpu_seconds([daemon.pid]), machine_cpu_seconds(), stolen_seconds()
 
     before = clocks()
     while not (received := signal.sigtimedwait(SIGNALS, PERIOD)) and daemon.poll() is None:
         now = clocks()
-        seconds, own, machine = (new - old for new, old in zip(now, before))
+        seconds, own, machine, stolen = (new - old for new, old in zip(now, before))
         print(json.dumps({"time": round(now[0]), "cores": round(own / seconds, 3),
-                          "machine_cores": round(machine / seconds, 3), "sockets": sockets(daemon.pid),
+                          "machine_cores": round(machine / seconds, 3), "stolen_cores": round(stolen / seconds, 3),
+                          "sockets": sockets(daemon.pid),
                           "private_mib": kernel_bytes(daemon.pid, "RssAnon") // MiB,
                           "shared_mib": kernel_bytes(daemon.pid, "RssShmem") // MiB}), flush=True)
         before = now
