@@ -35,7 +35,15 @@ The plan was to copy the early pages into far memory. That would lose a read int
 where it should get `ENOMEM`. So they stay where they are. The break lies at its far addresses from the start, and its early pages are *foreign* there.
 Only `mremap` could make an early mapping large, so one that grows is copied to a far one. One that has been protected, locked or advised grows locally, and shows in `top`.
 
-With a plain bound of 8 MiB, every `sort` in a pipeline attached, for a buffer that it hardly touches. So a last step may go to 20 MiB.
+| Bound | Verdict |
+|---|---|
+| 8 MiB | Every `sort` in a pipeline attached, for a buffer of 17 MiB that it hardly touches. So did Python with eleven common modules |
+| 8 MiB, and a last step to 20 | Workers that rewrote a heap of 10 MiB [overfilled their cgroup](bugs/forked-workers-are-killed-in-a-cgroup.md) |
+| Attach before a `fork`, unless tiny | Judged by reading. The early pages would still be local in every child, and a launcher that forks could not start `sudo` |
+| Copy the early pages to far memory in each child, which has no pins or locks | Judged by reading. Workers that only read would lose their sharing, and each would write its heap to donors |
+| **9 MiB, and 20 for `sort`** | Chosen. Of `gzip`, `bzip2 -9`, `xz -1`, `shuf`, `tac`, `awk`, `perl`, `git` and `diff`, none asks for over 5 MiB at once on a short pipe |
+
+So the bound for a run is that much for each of its processes, which is about what a paged process costs its cgroup anyway.
 
 ## Counting small processes
 

@@ -9,6 +9,16 @@
 namespace farfence::client {
 namespace {
 
+// A shell has 1 MiB, and a Python script that starts programs 5 to 8. Each child of fork may copy all of it.
+// So this is what the daemon keeps free in a cgroup for a paged process, with malloc's untouched pad.
+constexpr size_t kMostBytes = 9 << 20;
+// It asks for 17 MiB to read a pipe, however little comes, and forks no workers.
+constexpr size_t kMostBytesOfSort = 20 << 20;
+
+size_t most_bytes() {
+  return std::string_view(program_invocation_short_name) == "sort" ? kMostBytesOfSort : kMostBytes;
+}
+
 size_t in_whole_pages(size_t bytes) { return bytes_of(pages_for(bytes)); }
 
 bool maps_what_could_be_far(const SystemCall& call) {
@@ -21,8 +31,8 @@ bool maps_what_could_be_far(const SystemCall& call) {
 uintptr_t EarlyMemory::bottom_of_break() const { return arena_address_ + bytes_of(ProgramBreak::kFirstPage); }
 
 bool EarlyMemory::would_be_outgrown_by(const SystemCall& call) const {
-  const size_t had = break_bytes_ + mapped_bytes_;
-  const size_t left = had < kEnoughBytes ? kMostBytes - had : 0;
+  const size_t most = most_bytes();
+  const size_t left = most - std::min(most, break_bytes_ + mapped_bytes_);
   if (call.number == SYS_brk) return call.arguments[0] > bottom_of_break() + break_bytes_ + left;
   return maps_what_could_be_far(call) && (call.arguments[1] > left || unused_entry() == plain_.size());
 }

@@ -11,11 +11,6 @@ namespace farfence::client {
 
 class EarlyMemory {
  public:
-  // A process that has this much gets no more. A shell has 1 MiB, and a Python script that starts programs 5.
-  static constexpr size_t kEnoughBytes = 8 << 20;
-  // Its last step may take it this far. `sort` asks for 17 MiB to read a pipe, however little comes.
-  static constexpr size_t kMostBytes = 20 << 20;
-
   // ---- Until the process attaches, while it has one thread.
 
   void choose_place() { arena_address_ = random_arena_address(); }

@@ -18,8 +18,7 @@ def test_workers_that_write_are_paged_in_a_cgroup_that_is_half_full_of_local_mem
     assert ask(pool.process, "reap") == "0", "a process was killed"
 
 
-@pytest.mark.known_bug("small-workers-overfill-a-cgroup", shows="was killed", depends_on_timing=True)
-def test_so_are_workers_whose_parent_was_too_small_to_attach(make_cgroup, rig):
+def test_so_are_workers_whose_parent_attaches_late(make_cgroup, rig):
     pool = Tenant(rig, "pool", "fill 12", cgroup=make_cgroup(96), attach="late").process
     answers = pool.communicate("fork-writer 1500\n" * 10 + "reap\n")[0].split()
     assert answers[10:] == ["0"], "a process was killed"

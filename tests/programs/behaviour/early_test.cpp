@@ -74,6 +74,8 @@ TEST_F(Small, ManySmallMappingsAreBounded) {
   EXPECT_LE(mapped, 9 * kMiB);
 }
 
+TEST_F(Small, AttachesBeforeOneBlockThatPassesTheBound) { map(9 * kMiB); }
+
 TEST_F(Small, WhatItFreesDoesNotCount) {
   for (int round = 0; round < 100; ++round) munmap(map(kMiB).data(), kMiB);
   EXPECT_FALSE(is_attached());

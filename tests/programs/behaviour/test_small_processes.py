@@ -50,6 +50,11 @@ def test_a_launcher_starts_what_it_can_natively(cluster, launcher, tmp_path):
         assert (far.stdout, far.stderr) == (execute(command).stdout, "") and far.stdout
 
 
+def test_sort_stays_small_for_the_buffer_with_which_it_reads_a_pipe(cluster):
+    command = ["sh", "-c", "echo | sort - /proc/self/status | grep -e Seccomp: -e Threads"]
+    assert cluster.run(command, **LATE).stdout == execute(command).stdout
+
+
 def test_a_program_with_inline_calls_is_guarded_from_its_start(cluster, tmp_path):
     assert_passed(run_cases("EveryKindOfRing.*", tmp_path, cluster.prefix(limit=QUOTA, **LATE), QUOTA_BYTES=str(QUOTA)))
 
