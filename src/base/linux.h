@@ -23,21 +23,6 @@ inline constexpr uint32_t kRingUseRegisteredRing = 1U << 31;
 inline constexpr uint64_t kPageIsPresent = 1 << 3;  // 6.7
 inline constexpr uint64_t kPageIsSwapped = 1 << 4;
 
-inline constexpr int kSysCachestat = 451;  // 6.5
-
-struct CachestatRange {
-  uint64_t offset;
-  uint64_t length;
-};
-
-struct Cachestat {
-  uint64_t cached;
-  uint64_t dirty;
-  uint64_t under_writeback;
-  uint64_t evicted;
-  uint64_t recently_evicted;
-};
-
 struct PageRegion {
   uint64_t start;
   uint64_t end;

@@ -10,8 +10,6 @@
 
 namespace farfence::host {
 
-inline constexpr std::array<std::byte, kPageBytes> kZeroPage{};
-
 struct Fault {
   Page page = 0;
   bool write = false;
