@@ -1,6 +1,6 @@
 # Details of the design
 
-These are the rules and constants of 0.4.0 that are too fine for the manual. [The architecture](../docs/architecture.md) defines the terms.
+These are the rules and constants that are too fine for the manual. [The last section](#added-by-060) describes 0.6.0, and the others were written for 0.4.0. [The architecture](../docs/architecture.md) defines the terms.
 
 ## The host's folders
 
@@ -133,3 +133,72 @@ It finds the children that it must kill by poisoning two pages through the userf
 - A call that was unanswered is repeated. No fault is served before the versions of the pages that were discarded meanwhile have been forgotten.
 - An extent that was never written is audited by repeating its grant.
 - Within the latency class, the smallest process is taken over first. No surplus copy is freed until every process has been taken over.
+
+## Added by 0.6.0
+
+### Threads
+
+In either daemon one thread writes the log, and no other waits for it, so a stuck log delays no fault. Only a kill or an exit first gives its reason up to a second to be written. A daemon that has stopped serving ends within 2 s, even if its last lines are stuck.
+
+Services' reads are dealt out to as many threads as keep each under half busy, up to three quarters of the cores and at most twelve. Batch runs' reads get up to half as many, at the priority of bulk work.
+A thread that falls behind serves hosts in turn, and drops a read that is already waiting. An idle donor's threads all sleep.
+
+The kernel walks all of a userfaultfd's sleepers to wake one. So a process that commits over 128 MiB gets 32 userfaultfds, its *stripes*, and deals each further extent out to one of them before it is committed.
+A run of extents on one stripe is a *band*, and a mapping of its own. Bands widen as the process grows, and it makes about 1,024 at most.
+
+Faults get frames in turn. But an instruction may need several pages at once, so threads that come back for a page get *right of way*, two at a time: their faults go first, and their last eight pages stay.
+
+### The link
+
+Nodes find their link's rate from the delay of bulk messages. A lasting queue towards most peers lowers the rate to what
+passed, but below what the link has borne before only if it lasts 100 ms or overflows. A queue on one path lowers only that path's credit. The rate is later raised until a queue forms again.
+Lasting losses of over 3% also lower it, as a link may drop instead of queueing. If they go on after three cuts, they are taken for the link's usual ones, and the rate is restored.
+It stays between 100 Mbit/s and the `link` setting.
+
+### Room
+
+A donor grants a copy only once it has taken all its memory, so no other program can. If it lacks that for more than four, it answers `working`, takes the memory meanwhile, and is asked again.
+
+A donor that is far larger than the rest would lower that fill for all, so it counts as no larger than one of them if the fleet then admits more.
+A donor's size leaves out memory that other programs have. It counts as down instead if the fleet then admits more.
+If a repair or a drain takes some donors past that fill, the ceiling falls, so that the fleet's total stays within it.
+Donors [share a table](../docs/architecture.md#members), so a donor counts even if the host has never heard it. Hosts, `drain`, `resize`, `ok-to-stop` and status all get the room from one pure function, in `src/members/room.h`.
+Copies that were lost show in no donor's load. So for ten minutes after it has
+seen a store go, a host also keeps the sum of all hosts' extents, which donors remember from heartbeats, within that fill. Before it refuses memory, the host asks every donor afresh.
+If that sum is too high even for the fleet as it was before those minutes, as when a forgotten host returns, an extent that has no complete copy gets no room.
+
+- A new copy goes to the donor that has most of its group and can take it. So one stand-in gets all of a group's detours, repairs and drained copies. Donors rescue a process's extents to one donor too.
+- A new group waits up to 2 ms for fresh word of the donors' loads.
+- In a fleet of any size, if one failure domain has over half the room, every new extent gets a copy there, so none is left without a partner.
+- Rebalancing moves whole groups, and gathers those that have come apart. It breaks one up only for a donor that is full or ailing, or that stays 12% above the mean of a fleet over half full, or for room that has no partner.
+- A process is split into a group for each 50,000 misses a second, up to four, so that more donors share them. Clones that would take a group past 64 GiB form another. The new groups then move away.
+- A process forks only after it has left a pair of donors that share ten groups' worth of the host's, if others have the room.
+
+### Repair
+
+- An extent has four slots. When they are full, the least useful copy becomes a *spare*, which takes no writes but is still a source.
+- If a donor cannot pull from the source, a further one is tried, and the host places no copies across that cut for 30 s if it has a choice.
+- When a donor's generation changes, its copies stop counting. If its heartbeat names all the copies that have lost a page since, only those and their clones do. It names the last eight.
+- Those that missed no write are *audited*, 32 to a message: the donor hashes the versions on their pages' labels, and the host compares that with its own. The others, and any that differ, get a sync, which also goes by the labels.
+- Such a copy counts at once, but is *unchecked* until a second audit has had every page read. Those audits give way to syncs.
+- Writes wait while they cannot be made safe. A few frames stay clean so that reads continue.
+- While no donor is up, the host calls all its seeds, even at addresses that have been forgotten.
+- Draining and [rebalancing](../docs/scale.md#changing-the-fleet) add a further copy, and the same loop drops the old one. That one fills the new one, unless its donor ails.
+
+### Three copies
+
+The number is a term of the run, and commitment, writes, repair, moves, frees, `fork` and rescue all go by it. An extent is *safe* with two complete copies, and *whole* with all.
+
+- A write waits for a third place as for a second. If no sound donor can take that copy, the extent *makes do* with two domains until it is whole again.
+- A third copy is added once the second is complete, unless a write waits for it. It has jobs of its own, and donors serve its sync after every repair and rescue, and before moves.
+- While any host lacks a second copy, a third has the latency class's ceiling. Without room, a process tries 640 extents a second.
+- Donors read the number in the ticket's lowest bit. They judge a host's progress with third copies apart, and stand back from those while any host's second ones advance.
+
+### Ailing donors, exactly
+
+- A **mute** donor answers no trial, bulk read or write. It counts as silent, and then as down.
+- A **slow** donor's link takes over 1 ms for a page, or loses the pages. Its copies move off, and it is the last resort.
+- A **lossy** donor passes trials, but loses a write, grant or sync three times, both before and after one. Unless most donors lose work, it is then late for 0.5 s.
+  That time doubles with each lapse within a minute of the last, up to 16 s. From the third it is treated like a slow one.
+  A socket that gets no answers from a donor that answers others, or its heartbeats, also changes its port, since networks choose a link by that.
+- So is a **restarting** donor, which has started four times without the host's extents all being safe in between. It is trusted again once it has run for twice its last life.
