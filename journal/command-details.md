@@ -8,10 +8,14 @@ These facts are too small for [commands.md](../docs/commands.md), [monitoring.md
 - Its directory holds `cluster.json`, `cluster.key` and each `NAME.identity`. `run/` is a link into `/dev/shm`.
 - `explain` moves its estimated curve so that it passes through the counted row. With `--json`, `estimated_misses_per_second` is the smoothed curve by which quotas are set.
 - Sizes may be in either case, with a space before the unit. The configuration file may have any line endings.
-- `forget` also takes a host's identity alone.
+- `forget` also takes a host's identity alone. It names any nodes that it could not tell. A restarted host that still has a forgotten donor in `seeds` waits for it again before it calls a page lost.
+- If `up` fails or is interrupted on a cluster that was already running, the nodes that it has started stay.
+- `ok-to-stop` counts, for each host, only the donors that it reaches. With three or more failure domains left, the donor's copies must fit in the free room outside any one of the others.
+- `drain` asks for the same room, beyond what other drains need, and that the rest stay within their ceiling. It checks again once every node that answers has heard of the drain, or after 10 s, and cancels the drain if the room has gone.
 
 ## Status
 
+- A total is also null if no host was found, or if the donors that answer are all in one failure domain, and are under 10 s old or know of a silent one.
 - The repair rate is measured over a quarter of a second.
 - A donor that is down shows 0 for `capacity_bytes` and `committed_bytes`, as it lends nothing now. The `pid` of a node that is down is null, unless it belongs to a local cluster and is still running.
 - `unverified_bytes` counts as single copies because only a host knows whether its copies are current.

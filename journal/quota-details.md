@@ -1,6 +1,63 @@
 # Details of the cache's policy
 
-These are the rules and constants of 0.4.0 that are too fine for [the manual](../docs/quotas.md), which defines the terms.
+These are the rules and constants that are too fine for [the manual](../docs/quotas.md). A *frame* is one page of the cache. The sections before "Frames and reservations" describe 0.6.0, and the rest were written for 0.4.0.
+
+## Who gets a frame
+
+Free frames go to whoever asks. A full cache meets claims in this order, and splits each of the last three evenly:
+
+1. Reservations.
+2. A working minimum of 256 KiB for each process.
+3. A *window* for each run, of 1/64 of the cache. It is smaller with over eight runs, and always from 1.5 to 24 MiB.
+4. The controller's quotas, and the fair share of a run whose pages cannot leave.
+5. Other pages that may be used again, such as an idle service's.
+6. New memory that is being filled in order, which may yet prove to be a scan.
+7. Scans.
+
+While a new reservation waits, jobs make up at once for a neighbour that is slow or stopped, but services keep what they have of their fair shares.
+If no frame comes for half a second, it takes those of processes that are stopped or whose pages cannot leave, which keep a fair share at most.
+If the host or the run's cgroup has too little free memory for those pages, services too give up frames after a second.
+A service with no reservation likewise takes the frames of a job that has given none up for a second, as far as the job is over its quota, and only if the host has the memory for its pages.
+
+## Headroom and forks
+
+- Others give up the frames of a stated headroom before any quota is met. While it lasts, each miss of a child fetches the 64 KiB around it.
+- A fault that has waited half a second for write-backs may also *overdraw* the quota by the headroom. So may a read of a process that stands still. Until then, a service overdraws only free frames.
+  If all runs together draw more than 1/8 of the unreserved cache, neighbours make up for it.
+- A run that pins pages waits for neighbours that are writing pages back, but not for stopped ones.
+- After 100 ms, or once it has copied 2 MiB, a child gets frames for its inherited pages, as far as its run's quota and the free frames go. Until the rest have left, it has at most 4 MiB of copies beyond its frames.
+  A child that is stopped keeps its pages, and no `fork` waits for it.
+
+## Owners
+
+- The owner is the first process to have a quarter of the reservation resident (at least 16 MiB and at most 64), or half of a reservation under 32 MiB. Until then, the processes divide it by need.
+  When the owner exits or calls `exec`, the oldest process that is large enough succeeds it. A process whose own cgroup is too small does not become the owner.
+- A launcher yields to a program that it has started, if it uses under half of the reservation and all its threads are in `wait`.
+- With `--owner`, it is the oldest process of that name, whatever its size, within half a second of its start. Directories in the command do not count. While no process has the name, they all divide the reservation.
+- The other processes count towards the run's limit, but may always have its headroom, and no less than a window and 8 MiB. With `--divide-reservation`, the run gets at least 384 KiB more for each process, even beyond its limit.
+- The hold on an ended run's reservation ends early if another reservation does not fit beside it, or has waited 250 ms without getting a frame. Holds count towards `user-reserve-limit`, and end with the host daemon.
+- A configured reservation passes to the next run of its name when its holder ends, or when the holder's first process has ended and the others hold less than would make an owner. If that is true of all those runs, the largest has it. Its size cannot be 0.
+
+## Cgroups
+
+The daemon heeds `memory.max`, `memory.high` and `memory.limit_in_bytes`, at every level. From the limit it subtracts whatever else the cgroup cannot drop, a margin of an eighth (4 MiB to 1 GiB), and 8 MiB for each process.
+Runs divide the rest in the same order as the cache, though without the controller's quotas. The pages that a batch scan looks up come after those of runs that do not scan. Pinned pages claim room as reused ones do, up to an even share.
+If a cgroup holds only some of a run's processes, it confines only those.
+
+An overdraft gets only what the cgroup has free beside its reservations, and leaves half of the margin. So do the pages that a parent rewrites after `fork`.
+If the cgroup could not hold those twice, the parent's first write to each goes through the daemon, and waits for the child to give pages up while the cgroup is full. Beside a stopped child, each such write takes half a second.
+
+## Moves and turns
+
+- The controller runs every 250 ms up to 1 GiB of cache, rising to 1 s at 64 GiB. A curve's part above the present size comes from how soon evicted pages return. The part below comes from *probes*, which are resident pages evicted at random.
+  Misses that read-ahead serves do not count, so a scan's curve is flat.
+- Frames go where they lower the logarithm of the slowdown most, and a move must gain 1.5 times what it loses. A quota that has changed direction does not do so again for a minute,
+  except to restore a fair share or to yield to a service, and then it is not traded for a minute.
+- A run is `scanning` if eight in nine of its recent fetches were sequential or strided. It is `idle` if it has not faulted for 10 s, and none of its last 32 probes has returned.
+- A job gives up frames, down to its window, to a service that misses over 0.5% of its touches. A service's pages count as used until probes show that it would miss under 0.1% without them.
+  So do the frames of its short-lived buffers and, if it has no reservation, new memory up to its fair share. The pages that a scanning service has passed do not count.
+- Jobs that take turns each get what they need from the front of the line, and no more of a service's frames than they had. A job waits at most one turn for each other job.
+  It leaves the line once it is content with an even part of the frames, or if all of them do not help it.
 
 ## Frames and reservations
 

@@ -98,7 +98,7 @@ FUSE is tested with real mounts, and the others only with imitations of `/proc` 
   Most of their arguments are not filtered, so this narrows what it can do as root, and is no sandbox. It keeps a few files of `/proc` and `/sys` open, and
   looks once a second whether the program's threads have all ended. If so it ends the process, with status 159 if a filter killed the last.
 - **A seccomp filter**, which stays with every program that the process starts. It refuses the calls above, `clone3`, and
-  [those that have no far form](../docs/programs.md#memory), such as kernel TLS for receiving.
+  [those that have no far form](../docs/compatibility.md#memory), such as kernel TLS for receiving.
   Without `CAP_SYS_ADMIN` it needs `no_new_privs`, so `sudo` and other set-uid children gain nothing.
 - **An io_uring ring** that is never enabled, and has a mapping but no descriptor. It keeps the userfaultfd open for as long as the memory exists.
   Some kernels count its two pages towards an ordinary user's `RLIMIT_MEMLOCK`. Where it is refused, or another seccomp filter might kill for it, an AIO request does that job from the first eviction on.

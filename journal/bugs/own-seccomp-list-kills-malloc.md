@@ -10,6 +10,6 @@ We did not divert `seccomp` to notice a filter and then leave the calls out: an 
 **Cost.** An `sbrk` that needs no new page takes 12-52 µs, where it took 2. `mmap`, a touch and `munmap` of 32 MiB took 2.3-2.6 ms against 2.4-2.7, and taking and giving back
 writing 0.41-0.45 ms against 0.36-0.45. Those are three runs each, on four cores of a machine with a load of 160. On an idle one each call to the daemon should pay one more wake-up.
 
-**What a list still needs** is in [the manual](../../docs/programs.md#processes-and-signals).
+**What a list still needs** is in [the manual](../../docs/compatibility.md#processes-and-signals).
 
 **Test.** `test_it_runs_as_in_linux[filter-16M]`.
