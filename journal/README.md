@@ -153,6 +153,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 |---|---|
 | [live-settings](live-settings.md) | A change to a running host lasts until its setting is edited |
 | [operating](operating.md) | Commands ask every node themselves |
+| [new-user-trial](new-user-trial.md) | What a reader of the manual could do and diagnose, and how the manual changed |
 | [operators-keys](operators-keys.md) | Only an operator's key changes the fleet |
 | [rolling-upgrades](rolling-upgrades.md) | The channel and the state grow by addition, and say what they need |
 | [upgrade-to-0.4](upgrade-to-0.4.md) | The upgrade from 0.3.0, as it was checked |
