@@ -59,4 +59,17 @@ If that happens while no daemon runs, the next process to attach opens the run a
 | Each process searches libc | 0.61-0.65 | 5.0-5.5 | 1.13-1.30 |
 | `farfence run` lists libc's sites in the environment | 0.61-0.68 | 6.1-6.2 | 0.86-0.95 |
 
-What is left is about 0.3 ms for each program: loading the library, copying the pages of libc that it patches, and forking with those. Replacing symbols would need no patches, but would not see `malloc` grow.
+Later changes, each on top of the last. These are the median and quartiles of the time over native, in 49 alternated rounds of 20 pipelines.
+
+| | Times native |
+|---|--:|
+| The floor: an empty library is preloaded | 1.05 (0.99-1.11) |
+| As above | 1.45 (1.36-1.58) |
+| The list has the loader's site too | 1.42 (1.28-1.54) |
+| The kernel places the thunks, and the spare stack comes with the filter | 1.37 (1.25-1.55) |
+| Rejected: all of libc's code is made writable, so that its mapping is not split | 1.40 (1.27-1.54) |
+
+`true` took 117 page faults against 49, and 25 of those copy a page of libc. Patching 15 of them only at the attach would save about 3% by the profile,
+but a process may attach in a signal handler that has interrupted those very instructions.
+
+What is left is about 0.25 ms for each program: loading the library, copying the pages of libc that it patches, and forking with those. Replacing symbols would need no patches, but would not see `malloc` grow.

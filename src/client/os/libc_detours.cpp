@@ -128,8 +128,13 @@ constinit Code loaders_code;
 // Pages that a 32-bit jump from anywhere in `code` reaches.
 long map_thunks_near(std::span<uint8_t> code) {
   constexpr intptr_t kStep = 1 << 20;
+  constexpr intptr_t kReach = 2000 * kStep;
   const intptr_t origin = reinterpret_cast<intptr_t>(code.data()) / kStep * kStep;
-  for (intptr_t distance = 4 * kStep; distance < 2000 * kStep; distance += distance / kStep / 4 * kStep) {
+  // Where the kernel puts them, they need no page table of their own.
+  const long chosen = map_local(kThunksBytes);
+  if (chosen < 0 || std::abs(chosen - origin) < kReach) return chosen;
+  sys(SYS_munmap, chosen, kThunksBytes);
+  for (intptr_t distance = 4 * kStep; distance < kReach; distance += distance / kStep / 4 * kStep) {
     for (const intptr_t address : {origin - distance, origin + distance}) {
       const long page = sys_mmap(address, kThunksBytes, kReadWrite, kAnonymous | MAP_FIXED_NOREPLACE);
       if (page != -EEXIST) return page;
@@ -263,9 +268,7 @@ MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler, Stor
   const LoadedCode libc = LoadedCode::of_libc();
   const LoadedCode loader = LoadedCode::of_loader();
   LibcSites sites;
-  Sites loaders_calls;
-  if (!find_libc_sites(numbers, site_list, sites) ||
-      !find_calls(loader, std::array{SYS_mmap}, loaders_calls) || loaders_calls.all().empty()) {
+  if (!find_libc_sites(numbers, site_list, sites)) {
     return Failure{
         FARFENCE_ERROR_SYSTEM,
         Message({"this build of glibc ", gnu_get_libc_version(),
@@ -277,7 +280,7 @@ MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler, Stor
   detoured_code = libc.code;
   loaders_code = loader.code;
   if (auto failure = divert(libc.code, sites.calls, sites.stores)) return failure;
-  return divert(loader.code, loaders_calls, {});
+  return divert(loader.code, sites.loaders_calls, {});
 }
 
 }  // namespace farfence::client

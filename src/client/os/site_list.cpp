@@ -2,6 +2,7 @@
 #include "client/os/site_list.h"
 
 #include <link.h>
+#include <sys/syscall.h>
 
 #include <charconv>
 #include <optional>
@@ -11,15 +12,17 @@
 namespace farfence::client {
 namespace {
 
+constexpr std::array kKinds{&LibcSites::calls, &LibcSites::stores, &LibcSites::loaders_calls};
+
 struct PackedSite {
-  uint64_t is_store : 1;
-  uint64_t bytes : 7;
+  uint64_t kind : 2;
+  uint64_t bytes : 6;
   uint64_t offset : 56;
 };
 
-// The segment of notes that has libc's build id, if there is one.
-std::string_view build_id_of(const LoadedCode& libc) {
-  std::pair<const LoadedCode*, std::string_view> search{&libc, {}};
+// The segment of notes that has its object's build id, if there is one.
+std::string_view build_id_of(const LoadedCode& code) {
+  std::pair<const LoadedCode*, std::string_view> search{&code, {}};
   const auto look_in_object = [](dl_phdr_info* object, size_t, void* state) {
     using namespace std::string_view_literals;
     auto& [wanted, found] = *static_cast<decltype(search)*>(state);
@@ -36,11 +39,23 @@ std::string_view build_id_of(const LoadedCode& libc) {
   return search.second;
 }
 
+struct Objects {
+  [[nodiscard]] Code code_of(size_t kind) const {
+    return kKinds[kind] == &LibcSites::loaders_calls ? loader.code : libc.code;
+  }
+
+  LoadedCode libc = LoadedCode::of_libc();
+  LoadedCode loader = LoadedCode::of_loader();
+  std::string_view libcs_build = build_id_of(libc);
+  std::string_view loaders_build = build_id_of(loader);
+};
+
 // FNV-1a.
-uint64_t checksum_of(std::string_view build_id, std::span<const int> numbers, std::string_view sites) {
+uint64_t checksum_of(const Objects& objects, std::span<const int> numbers, std::string_view sites) {
   const std::string_view calls(reinterpret_cast<const char*>(numbers.data()), numbers.size_bytes());
   uint64_t sum = 0xcbf29ce484222325;
-  for (const std::string_view part : Words{kRelease, build_id, calls, sites}) {
+  for (const std::string_view part :
+       Words{kRelease, objects.libcs_build, objects.loaders_build, calls, sites}) {
     for (const char byte : part) sum = (sum ^ static_cast<uint8_t>(byte)) * 0x100000001b3;
   }
   return sum;
@@ -62,36 +77,38 @@ uint64_t take_number(std::string_view& list) {
 }  // namespace
 
 bool find_libc_sites(std::span<const int> numbers, std::string_view list, LibcSites& sites) {
-  const LoadedCode libc = LoadedCode::of_libc();
+  const Objects objects;
   if (const uint64_t checksum = take_number(list);
-      !list.empty() && checksum == checksum_of(build_id_of(libc), numbers, list)) {
+      !list.empty() && checksum == checksum_of(objects, numbers, list)) {
     while (!list.empty()) {
       const auto site = std::bit_cast<PackedSite>(take_number(list));
-      (site.is_store != 0 ? sites.stores : sites.calls).add({libc.code.subspan(site.offset, site.bytes)});
+      (sites.*kKinds[site.kind]).add({objects.code_of(site.kind).subspan(site.offset, site.bytes)});
     }
     return true;
   }
   const auto is_found = [&](int number) {
     return std::ranges::count(sites.calls.all(), number, &Site::number) != 0;
   };
-  return find_calls(libc, numbers, sites.calls) && std::ranges::all_of(numbers, is_found) &&
-         find_pending_stores(libc, sites.stores) && !sites.stores.all().empty();
+  return find_calls(objects.libc, numbers, sites.calls) && std::ranges::all_of(numbers, is_found) &&
+         find_pending_stores(objects.libc, sites.stores) && !sites.stores.all().empty() &&
+         find_calls(objects.loader, std::array{SYS_mmap}, sites.loaders_calls) &&
+         !sites.loaders_calls.all().empty();
 }
 
 SiteList list_libc_sites(std::span<const int> numbers) {
-  const LoadedCode libc = LoadedCode::of_libc();
-  const std::string_view build_id = build_id_of(libc);
+  const Objects objects;
   LibcSites sites;
-  if (build_id.empty() || !find_libc_sites(numbers, {}, sites)) return {};
+  if (objects.libcs_build.empty() || objects.loaders_build.empty() || !find_libc_sites(numbers, {}, sites))
+    return {};
   SiteList rest;
-  for (const bool is_store : {false, true}) {
-    for (const Site& site : (is_store ? sites.stores : sites.calls).all()) {
-      const auto offset = static_cast<uint64_t>(site.displaced.data() - libc.code.data());
-      put_number(rest, std::bit_cast<uint64_t>(PackedSite{is_store, site.displaced.size(), offset}));
+  for (size_t kind = 0; kind < kKinds.size(); ++kind) {
+    for (const Site& site : (sites.*kKinds[kind]).all()) {
+      const auto offset = static_cast<uint64_t>(site.displaced.data() - objects.code_of(kind).data());
+      put_number(rest, std::bit_cast<uint64_t>(PackedSite{kind, site.displaced.size(), offset}));
     }
   }
   SiteList list;
-  put_number(list, checksum_of(build_id, numbers, rest.view()));
+  put_number(list, checksum_of(objects, numbers, rest.view()));
   return list.append({rest.view()});
 }
 

@@ -1,5 +1,6 @@
 // Searching libc takes longer than a small command does. So `farfence run` does it once, and puts the sites
-// in the environment. The list holds only for that build of libc, those calls and this release.
+// in the environment. The list holds only for that build of libc and its loader, those calls and this
+// release.
 #pragma once
 
 #include "client/os/libc_sites.h"
@@ -12,6 +13,7 @@ inline constexpr std::string_view kSitesVariable = "FARFENCE_LIBC=";
 struct LibcSites {
   Sites calls;
   Sites stores;
+  Sites loaders_calls;  // Those of mmap.
 };
 
 // Takes them from the list if that fits, and otherwise searches. False unless libc makes each of these calls,

@@ -19,6 +19,7 @@ TEST(SiteList, GivesWhatASearchFinds) {
   const auto place = [](const Site& site) { return std::pair(site.displaced.data(), site.displaced.size()); };
   EXPECT_TRUE(std::ranges::equal(searched.calls.all(), listed.calls.all(), {}, place, place));
   EXPECT_TRUE(std::ranges::equal(searched.stores.all(), listed.stores.all(), {}, place, place));
+  EXPECT_TRUE(std::ranges::equal(searched.loaders_calls.all(), listed.loaders_calls.all(), {}, place, place));
 }
 
 TEST(SiteList, IsIgnoredIfItIsCutShortOrForOtherCalls) {

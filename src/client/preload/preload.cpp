@@ -117,6 +117,7 @@ std::optional<long> handle_preloaded_call(SystemCall& call) {
 }
 
 void ensure_filter() {
+  map_first_spare_stack();
   MaybeFailure failure = has_run_filter() ? std::nullopt : check_no_ring_is_open();
   if (!failure) failure = filter_run();
   if (!failure) failure = guard_loaded_code();

@@ -207,7 +207,6 @@ void serve_trapped_calls(const Attachment& attachment, CallHandler handler) {
   to_programs_mask = mask_before_trap;
   find_ignored_signals();
   harmless_signals = discarded_signals;
-  map_first_spare_stack();
   SignalAction inherited;
   exchange_action(nullptr, &inherited);
   stand_in_for(inherited);
