@@ -184,6 +184,25 @@ TEST_F(LedgerTest, StoppedJobIsDisplacedOnlyForAServiceAndIfTheHostHasTheMemory)
   EXPECT_LT(newcomers_pages(channel::Class::batch, kFrames), 1000);
 }
 
+TEST_F(LedgerTest, StoppedJobIsReportedWhileItCannotBeDisplaced) {
+  Reader& hog = start(open(spec("sleeper")), 2 * kFrames);
+  run_for(3s);
+  hog.stopped = true;
+  channel::RunSpec unreserved = spec("newcomer");
+  unreserved.run_class = channel::Class::latency;
+  start(open(unreserved), 4000);
+  run_for(3s);
+  for (int step = 0; step < 100; ++step) {
+    run_for(100ms);
+    cache_->displace_stopped_jobs([] { return 0; });
+    ASSERT_EQ(cache_->holdups().size(), 1) << step;
+  }
+  EXPECT_EQ(cache_->holdups().front().service, "newcomer");
+  EXPECT_EQ(cache_->holdups().front().holder, "sleeper");
+  cache_->displace_stopped_jobs([] { return kFrames; });
+  EXPECT_TRUE(cache_->holdups().empty());
+}
+
 TEST_F(LedgerTest, ReservationsWaitInLineForANeighbourThatIsOnlySlow) {
   Reader& slow = start(open(spec("slow")), 2 * kFrames);
   run_for(2s);

@@ -443,6 +443,22 @@ void check_reservations(const Survey& survey, Problems& problems) {
        "with `farfence set-host`."});
 }
 
+void check_held_cache(const Survey& survey, Problems& problems) {
+  std::vector<std::string> holdups;
+  for (const Node& host : survey.hosts) {
+    for (const Json& one : list_of(host, "held_cache")) {
+      holdups.push_back(fmt::format("{} on {} is short of cache, while {} keeps {} beyond its share",
+                                    one.value("service", ""), host.name, one.value("holder", ""),
+                                    format_size(one.at("bytes"))));
+    }
+  }
+  if (holdups.empty()) return;
+  problems.push_back(
+      {"CACHE_HELD", "warn", some_of(holdups),
+       "The service misses more than it should. The other run is stopped, or its pages cannot leave.",
+       "Continue or end that run, or give the service a reservation with `farfence set`."});
+}
+
 Problems problems_in(const Survey& survey) {
   if (no_seed_answers(survey)) {
     return {{"NO_ANSWER", "error", "no seed answers: " + some_of(silences(survey.donors)),
@@ -461,6 +477,7 @@ Problems problems_in(const Survey& survey) {
   check_room_left(survey, problems);
   check_reserved_rooms(survey, problems);
   check_reservations(survey, problems);
+  check_held_cache(survey, problems);
   check_cgroups(survey, problems);
   check_work(survey, problems);
   check_waits(survey, problems);

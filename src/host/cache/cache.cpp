@@ -221,11 +221,17 @@ class HostCache final : public Cache {
 
   void displace_stopped_jobs(const std::function<uint64_t()>& spare) override {
     std::unique_lock lock(parts_.books.mutex);
-    if (!parts_.books.ledger.stopped_job_holds_up_a_service()) return;
+    if (parts_.books.ledger.holdups().empty()) return holdups_.clear();
     lock.unlock();
     const uint64_t frames = spare();
     lock.lock();
     parts_.books.ledger.displace_stopped_jobs(frames);
+    holdups_ = parts_.books.ledger.holdups();
+  }
+
+  std::vector<Holdup> holdups() override {
+    const std::scoped_lock lock(parts_.books.mutex);
+    return holdups_;
   }
 
   nlohmann::json explain_ended(const std::function<bool(std::string_view name)>& is_wanted) override {
@@ -245,6 +251,7 @@ class HostCache final : public Cache {
 
  private:
   Parts parts_;
+  std::vector<Holdup> holdups_;  // Under the ledger's lock.
 };
 
 }  // namespace

@@ -49,6 +49,13 @@ struct Shortfall {
   uint64_t granted_bytes = 0;
 };
 
+// A service is short of its quota, while a run that is stopped, or whose pages cannot leave, keeps too much.
+struct Holdup {
+  std::string service;
+  std::string holder;
+  uint64_t bytes = 0;
+};
+
 struct Membership {
   std::unique_ptr<FrameAccount> frames;
   std::unique_ptr<PagePolicy> policy;  // Destroyed first.
@@ -142,6 +149,8 @@ class Cache {
   // If a service is short of its quota, what stopped batch runs fail to give up becomes their debt. As with
   // `displace_neighbours`, the host must have the memory. `spare` is asked only then.
   virtual void displace_stopped_jobs(const std::function<uint64_t()>& spare) = 0;
+  // Those that its last call left. Services are never displaced for this.
+  [[nodiscard]] virtual std::vector<Holdup> holdups() = 0;
   // As CacheRun::explain, for the last such run that ended. Null if none is remembered.
   [[nodiscard]] virtual nlohmann::json explain_ended(
       const std::function<bool(std::string_view name)>& is_wanted) = 0;

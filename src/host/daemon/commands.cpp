@@ -287,6 +287,9 @@ Json Commands::status() const {
   status.update(stalls_.totals());
   status["reserved_rooms"] = describe(fleet_.reservations.reports());
   status["short_reservations"] = describe(cache_.shortfalls());
+  status["held_cache"] = Json::array();
+  for (const auto& [service, holder, bytes] : cache_.holdups())
+    status["held_cache"].push_back({{"service", service}, {"holder", holder}, {"bytes", bytes}});
 
   for (size_t index = 0; index < donors.size(); ++index) {
     if (donors[index].view.health == Health::gone) continue;

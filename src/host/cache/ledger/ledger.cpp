@@ -50,9 +50,8 @@ uint64_t displaceable(const Member& member) {
 }
 
 // Pinned pages have a bound of their own, in the overdraft.
-bool is_stopped_job(const Member& member, Instant now) {
-  return !member.run->latency() && member.pins == 0 && member.stalled &&
-         now - member.last_complied > kJobsYieldAfter;
+bool is_stopped(const Member& member, Instant now) {
+  return member.pins == 0 && member.stalled && now - member.last_complied > kJobsYieldAfter;
 }
 
 void raise_demand(Member& member, Instant now) {
@@ -151,23 +150,27 @@ void Ledger::displace_neighbours(RunEntry& run, uint64_t spare) {
   if (run.gathering() && now_ - run.last_gathered >= kPatience) displace(spare, &Member::stalled);
 }
 
-bool Ledger::stopped_job_holds_up_a_service() const {
+std::vector<Holdup> Ledger::holdups() const {
   const auto is_short = [](const RunEntry& run) {
     return run.is_unreserved_service() && run.allowance < run.quota &&
            std::ranges::any_of(
                run.members,
                [](const Member& member) { return !member.stalled && member.demand > member.target; });
   };
-  const auto is_in_the_way = [&](const RunEntry& run) {
-    return std::ranges::any_of(run.members, [&](const Member& member) {
-      return is_stopped_job(member, now_) && displaceable(member) > 0;
+  const auto service = std::ranges::find_if(runs_, is_short);
+  if (service == runs_.end()) return {};
+  std::vector<Holdup> found;
+  for (const RunEntry& run : runs_) {
+    const uint64_t frames = sum_of(run.members, [&](const Member& member) {
+      return is_stopped(member, now_) ? displaceable(member) : 0;
     });
-  };
-  return std::ranges::any_of(runs_, is_short) && std::ranges::any_of(runs_, is_in_the_way);
+    if (frames > 0) found.push_back({service->name, run.name, frames * kPageBytes});
+  }
+  return found;
 }
 
 void Ledger::displace_stopped_jobs(uint64_t spare) {
-  displace(spare, [&](const Member& member) { return is_stopped_job(member, now_); });
+  displace(spare, [&](const Member& member) { return !member.run->latency() && is_stopped(member, now_); });
 }
 
 // All of a stalled member's excess goes, since running ones would otherwise have to make up for the rest.

@@ -30,7 +30,7 @@ class Ledger {
   RunEntry& reopen(const channel::RunSpec& spec, const Applicant& applicant, Instant now);
   Result<> change(RunEntry& run, const channel::RunSpec& spec, Instant now);
   void displace_neighbours(RunEntry& run, uint64_t spare);
-  [[nodiscard]] bool stopped_job_holds_up_a_service() const;
+  [[nodiscard]] std::vector<Holdup> holdups() const;
   void displace_stopped_jobs(uint64_t spare);
   void close(RunEntry& run);
   void take_standing(RunEntry& run);
