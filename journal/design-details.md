@@ -202,3 +202,52 @@ The number is a term of the run, and commitment, writes, repair, moves, frees, `
   That time doubles with each lapse within a minute of the last, up to 16 s. From the third it is treated like a slow one.
   A socket that gets no answers from a donor that answers others, or its heartbeats, also changes its port, since networks choose a link by that.
 - So is a **restarting** donor, which has started four times without the host's extents all being safe in between. It is trusted again once it has run for twice its last life.
+
+### Eviction and memory calls
+
+A **clean** page has been write-protected ever since it was mapped, so it can simply be dropped. Lifted protection is never put back, except at a `fork`: in the child, and in a parent whose cgroup has no room for copies.
+A page that is likely to be written is mapped dirty at once. A **dirty** page leaves by `UFFDIO_MOVE`, which is atomic and refuses pinned pages.
+It also refuses read-only ones, so `mprotect` writes dirty pages back first. Any that remain are later tested for pins, copied and dropped.
+A moved page that the kernel still holds is moved back, which needs its mapping unchanged. So `mprotect` and `mlock` wait for such moves to be settled.
+Only code inside the address space can drop or move a page, which is why the evictor exists.
+
+A page that is pinned, locked or short of replicas is tried again later, and may meanwhile [overdraw the quota](../docs/quotas.md#headroom).
+
+`mremap` moves resident pages, and copies the others once they are clean. If the destination is in use, they stop at a third place until all have left the source. A pinned or lost page makes it put everything back. Several mappings move one at a time.
+
+The daemon does a large call in steps of at most 128 extents, and serves faults and evicts between them.
+
+A file or other local mapping at far addresses is *foreign*. The channel marks its pages, and the daemon never adopts, moves or fills them.
+
+### Shared extents
+
+At a `fork`, a marked extent with no dirty page becomes *shared*. Its copies and their clones turn *read-only*, and a donor counts one slot for all read-only copies of a body. Either side must *part* before it writes, by asking those donors for a slot. A copy whose donor has none moves.
+When a shared extent needs a new copy, one relative has it filled. The others clone that one, and sync their clones like any new copy. A donor does the same with [rescues](../docs/architecture.md#rescue), by their digests.
+
+### Frees and losses
+
+A written copy is freed without two complete others only if it is one that was made to go around a donor and
+could not be filled, if each of its writes also went to two other domains.
+Donors may fill any copy that has the ticket, so frees of empty copies expire too, and a copy whose grant went unanswered is looked for as a stray.
+
+### Rescues
+
+Donors [remember each other](../docs/architecture.md#members), so a restart needs no seed. A host's heartbeats also introduce them to each other. A donor takes a rescue whichever boot it knows the host by, and keeps it through a change of boot, until the host frees it.
+
+A donor frees only a rescue that it has never listed to the host, and only if it is empty, two other domains have the same pages, or a running host needs the room and
+the rescue's host has an equal copy. A host takes the rescues as [strays](../docs/architecture.md#what-cannot-be-undone).
+
+### Forks that are interrupted
+
+From step 3 until `fork` returns, the parent holds all writes and all orders, so its set of dirty pages stays the same. That lets the child outlive its snapshot, which is lost if the daemon dies. It is also called off if the parent
+is stopped in step 3 for over a second and a clone is lost, or for five while one must leave a draining donor. The parent then asks for another. The child registers its arena again and keeps only the dirty pages.
+All the others are unchanged in the parent, so it takes them from the new snapshot. A daemon that is asked to stop avoids this: it begins no fork, and waits up to a second for those under way.
+
+### Restarts, backups and clones
+
+A served process is killed only if it has closed or replaced its evictor's descriptors, or its channel has counted more changes than its record, which is then from a backup. A daemon aborts if a record goes back under it. A child that shares an ended process's memory is killed once the kernel says that the evictor named in its channel has ended. So is a process whose channel names a living evictor that no record has. A daemon that is itself short of something exits, and leaves everything for the next.
+Donors refuse messages from the host's earlier daemons, which they recognise by a number that rises with each start, the *incarnation*.
+A backup would set that back, with the counts of versions, copies and forks. So every daemon first moves each of them up to the machine's uptime.
+
+A running daemon is not displaced. Each marks itself with a file lock that `/proc/locks` shows in every namespace, and none starts beside another of its host, so a restart waits for nothing.
+Only a clone of a running machine can have the same state on another kernel. Donors cannot tell its running daemon from the original. They refuse a newly started one from another address until the known one has said that it stops, or has been silent for 10 s.
