@@ -341,7 +341,8 @@ Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
   }
   if (context_.sole_copy_under_fork && context_.channel.holds.forking) {
     snapshot_.reset();
-    return Refusal::replicas;
+    return refuse(call, Refusal::replicas,
+                  "the fork was interrupted, and the donors have meanwhile lost pages that the child needs");
   }
   if (!call.begun && !context_.channel.holds.forking &&
       !context_.frames.may_fork(context_.surroundings.page_faults() + context_.usage.total_admitted))

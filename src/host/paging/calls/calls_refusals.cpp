@@ -13,8 +13,7 @@ Refusal Calls::refuse(Call& call, Refusal refusal, std::string cause) {
 }
 
 std::string Calls::reason_for(const Call& call, Refusal refusal) const {
-  std::string cause = charge_.cause_of(refusal);
-  if (cause.empty()) cause = call.cause;
+  std::string cause = call.cause.empty() ? charge_.cause_of(refusal) : call.cause;
   if (cause.empty()) return {};
   cause += advice_for(call, refusal);
   if (call.kind != Kind::commit && call.kind != Kind::no_addresses) {
