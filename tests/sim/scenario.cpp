@@ -2,6 +2,7 @@
 
 #include "sim/double_deaths.h"
 #include "sim/forgery.h"
+#include "sim/frequent_forks.h"
 #include "sim/mischief.h"
 #include "sim/model/program.h"
 #include "sim/reserved_room.h"
@@ -23,6 +24,8 @@ class Scenario {
   void run() {
     if (world_.is_besieged) {
       Siege(world_, mischief_).run();
+    } else if (stage_.forks_often) {
+      fork_often(world_);
     } else if (world_.reserves_room) {
       keep_reserved_room(world_, mischief_);
     } else if (world_.has_forger) {

@@ -8,11 +8,19 @@ World::World(uint64_t seed, Tally& tally)
     : stage(seed, tally),
       is_besieged(seed % kFirstWithThree >= kFirstSiege && seed % kFirstWithThree < kFirstForgery),
       has_forger(seed % kFirstWithThree >= kFirstForgery),
-      reserves_room(seed >= kFirstReservation),
+      reserves_room(seed >= kFirstReservation && seed < kFirstWithFrequentForks),
       is_tight(reserves_room || stage.dice.chance(seed % kFirstSiege >= kFirstTouch ? 0.5 : 0.25)) {
   stage.commits_on_touch = seed % kFirstSiege >= kFirstTouch;
   promises.room_is_scarce = is_tight || is_besieged;
   stage.network.conditions.latency = stage.dice.chance(0.8) ? 5us : stage.draw(20us, 3ms);
+  if (seed >= kFirstWithFrequentForks) {
+    stage.forks_often = true;
+    stage.group_extents = host::FleetOptions().group_extents;
+    for (NodeId id = 0; id < 15; ++id) add_donor({id, id, 12});
+    stage.schedule.run_for(1s);
+    hosts.emplace_back(stage, promises, donors.size()).launch();
+    return;
+  }
   stage.has_third_copies = reserves_room ? seed % 5 == 0 : seed >= kFirstWithThree;
   const uint32_t donor_count = stage.between(3, is_besieged || stage.has_third_copies ? 7 : 5);
   const uint32_t domains =
@@ -30,9 +38,11 @@ World::World(uint64_t seed, Tally& tally)
 }
 
 void World::add_donor(NodeId id, uint32_t domain) {
-  const DonorNode::Plan plan{id, domain,
-                             is_tight ? stage.between(reserves_room ? 8 : 4, 12) : kLargestCapacity};
-  stage.trace("donor{} is in domain {} and lends {} extents", id, plan.domain, plan.capacity_extents);
+  add_donor({id, domain, is_tight ? stage.between(reserves_room ? 8 : 4, 12) : kLargestCapacity});
+}
+
+void World::add_donor(DonorNode::Plan plan) {
+  stage.trace("donor{} is in domain {} and lends {} extents", plan.id, plan.domain, plan.capacity_extents);
   donors.emplace_back(stage, plan, [this](const wire::Header& header, wire::Reader request) {
     promises.after_request(header, request);
   });

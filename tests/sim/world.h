@@ -13,12 +13,15 @@ inline constexpr uint64_t kFirstWithThree = 3'000'000'000;
 inline constexpr uint64_t kFirstTouch = 500'000'000;
 // From here on a service reserves room, on donors that its neighbours would fill.
 inline constexpr uint64_t kFirstReservation = 2 * kFirstWithThree;
+// From here on one run forks often, on fifteen small donors and in one group.
+inline constexpr uint64_t kFirstWithFrequentForks = 3 * kFirstWithThree;
 
 // A small fleet drawn from a seed: three to five donors, and one or two hosts with a few processes each.
 struct World {
   World(uint64_t seed, Tally& tally);
 
   void add_donor(NodeId id, uint32_t domain);
+  void add_donor(DonorNode::Plan plan);
   // Clears away processes that have exited, and gives the rest more to do.
   void stir(uint32_t operations);
   void for_each_process(const std::function<void(Process&)>& visit) const;

@@ -343,7 +343,7 @@ TEST_F(FleetTest, RestartsThatOverlapRefuseNoRoomForClones) {
   run_for(1s);
   Standstill standstill;
   RoomClaim claim(fleet_.room, nullptr, Claim::latency, 1, kLeastCopies);
-  CloneRoom room(replicas_.map, replicas_.grants, fleet_, claim, standstill, now_);
+  CloneRoom room(replicas_.map, replicas_.grants, fleet_, claim, standstill, CloneRoom::Margin::none, now_);
   const auto is_refused = [&] { return room.step(now_) == channel::Refusal::capacity; };
   ASSERT_FALSE(run_until(is_refused, 1500ms));
   donors_[2].alive = false;

@@ -27,14 +27,8 @@ void lift_first_ceilings(Group& group) {
 
 double highest_fill_for_groups(const FleetView& fleet) {
   constexpr double kMostOverMean = 1.12;
-  double committed = 0;
-  double capacity = 0;
-  for (const DonorView& donor : fleet) {
-    if (!donor.up() || donor.draining) continue;
-    committed += donor.committed_extents;
-    capacity += donor.capacity_extents;
-  }
-  return 2 * committed > capacity ? kMostOverMean * committed / capacity : 1;
+  const double mean = mean_fill(fleet);
+  return mean > 0.5 ? kMostOverMean * mean : 1;
 }
 
 GroupMoves::GroupMoves(const FleetView& fleet, std::vector<SharedGroup> groups, std::mt19937_64& random)

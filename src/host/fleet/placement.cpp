@@ -30,6 +30,17 @@ FleetTable table_of(const FleetView& fleet) {
   return table;
 }
 
+double mean_fill(const FleetView& fleet) {
+  double committed = 0;
+  double capacity = 0;
+  for (const DonorView& donor : fleet) {
+    if (!donor.up() || donor.draining) continue;
+    committed += donor.committed_extents;
+    capacity += donor.capacity_extents;
+  }
+  return capacity == 0 ? 0 : committed / capacity;
+}
+
 double share_of_room(const FleetView& fleet, Ceiling ceiling, uint32_t domain) {
   double own = 0;
   double total = 0;

@@ -27,7 +27,9 @@ namespace farfence::host {
   return room_on(donor, ceiling) != 0;
 }
 
-// Of all the room on donors that take copies.
+// Of the donors that take copies.
+[[nodiscard]] double mean_fill(const FleetView& fleet);
+// Of all the room on those.
 [[nodiscard]] double share_of_room(const FleetView& fleet, Ceiling ceiling, uint32_t domain);
 // The one with over half, if any. Its room is wasted unless every further extent has a copy there.
 [[nodiscard]] std::optional<uint32_t> domain_with_most_room(const FleetView& fleet, Ceiling ceiling);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 
 #include "host/replicas/commitment.h"
 
@@ -24,6 +25,12 @@ std::vector<DonorIndex> partners_of(std::span<const DonorIndex> donors, const Pa
   return partners;
 }
 
+Ceiling halfway_from_mean(const FleetView& fleet, Ceiling ceiling) {
+  const auto mean = static_cast<uint32_t>(mean_fill(fleet) * wire::kFullCeiling);
+  ceiling.millionths = std::min(ceiling.millionths, std::midpoint(mean, ceiling.millionths));
+  return ceiling;
+}
+
 }  // namespace
 
 bool CloneRoom::is_crowded(const ExtentMap& map, const Fleet& fleet) {
@@ -35,12 +42,13 @@ bool CloneRoom::is_crowded(const ExtentMap& map, const Fleet& fleet) {
 }
 
 CloneRoom::CloneRoom(ExtentMap& map, Grants& grants, Fleet& fleet, RoomClaim& claim, Standstill& standstill,
-                     Instant now)
+                     Margin margin, Instant now)
     : map_(map),
       grants_(grants),
       fleet_(fleet),
       claim_(claim),
       standstill_(standstill),
+      margin_(margin),
       progress_at_(now),
       asked_at_(now) {}
 
@@ -82,7 +90,9 @@ std::optional<Refusal> CloneRoom::step(Instant now) {
   return std::nullopt;
 }
 
-bool CloneRoom::plan() {
+bool CloneRoom::plan() { return (margin_ == Margin::ample && plan_with(margin_)) || plan_with(Margin::none); }
+
+bool CloneRoom::plan_with(Margin margin) {
   ceiling_ = claim_.ceiling();
   std::mt19937_64 random(fleet_.next_version());
   // The loads as they would be with every clone, and one more: has_room then means room for two.
@@ -98,9 +108,10 @@ bool CloneRoom::plan() {
       ++fleet[copy.donor()].committed_extents;
     }
   }
-  const auto overfull = [&](DonorIndex donor) {
-    return fleet[donor].committed_extents > extents_allowed(fleet[donor], ceiling_) + 1;
+  const auto is_over = [&](Ceiling level, DonorIndex donor) {
+    return fleet[donor].committed_extents > extents_allowed(fleet[donor], level) + 1;
   };
+  const Ceiling aim = margin == Margin::ample ? halfway_from_mean(fleet, ceiling_) : ceiling_;
 
   // One copy of each extent, then the next, so that an extent's moves are far apart.
   planned_.clear();
@@ -109,12 +120,14 @@ bool CloneRoom::plan() {
   for (size_t side = 0; side < map_.wanted(); ++side) {
     for (auto& [extent, donors] : holders) {
       std::vector<DonorIndex> barred = partners_of(std::span(donors).first(side), crowded);
-      if (!overfull(donors[side]) && std::ranges::count(barred, donors[side]) == 0) continue;
+      if (!is_over(aim, donors[side]) && std::ranges::count(barred, donors[side]) == 0) continue;
       barred.insert(barred.end(), donors.begin(), donors.end());
       const Group& group = map_.groups().of(extent);
-      if (!preferences.contains(&group)) preferences[&group] = fleet_.placer.preferred_by(group);
+      const bool is_first = !preferences.contains(&group);
       std::optional<DonorList>& preferred = preferences[&group];
-      PlacementRequest request{.ceiling = ceiling_, .holders = barred, .preferred = preferred};
+      if (is_first) preferred = fleet_.placer.preferred_by(group);
+      if (is_first && preferred && margin == Margin::ample) preferred->clear();
+      PlacementRequest request{.ceiling = aim, .holders = barred, .preferred = preferred};
       for (const DonorIndex donor : donors) {
         if (donor != donors[side]) request.other_domains.push_back(fleet[donor].domain);
       }
@@ -126,6 +139,7 @@ bool CloneRoom::plan() {
       fleet[*to].committed_extents += 2;
     }
   }
+  const auto overfull = [&](DonorIndex donor) { return is_over(ceiling_, donor); };
   return std::ranges::none_of(holders,
                               [&](const auto& held) { return std::ranges::any_of(held.second, overfull); });
 }

@@ -15,10 +15,14 @@ namespace farfence::host {
 // They also leave a pair of donors that has more than could be repaired in time, if others have the room.
 class CloneRoom {
  public:
+  // Nothing holds the room that is made, and relatives fill the very same donors first. So a fork that has
+  // lost it wants an `ample` margin: it leaves the donors that would be nearly full, for new ones.
+  enum class Margin : uint8_t { none, ample };
+
   [[nodiscard]] static bool is_crowded(const ExtentMap& map, const Fleet& fleet);
 
   CloneRoom(ExtentMap& map, Grants& grants, Fleet& fleet, RoomClaim& claim, Standstill& standstill,
-            Instant now);
+            Margin margin, Instant now);
 
   // Call after every event, and again soon, until it gives the verdict.
   // No refusal means that cloning is worth another try.
@@ -33,6 +37,7 @@ class CloneRoom {
   };
 
   [[nodiscard]] bool plan();
+  [[nodiscard]] bool plan_with(Margin margin);
   void start_moves();
   void enter(Stage stage, Instant now);
 
@@ -41,6 +46,7 @@ class CloneRoom {
   Fleet& fleet_;
   RoomClaim& claim_;
   Standstill& standstill_;  // The whole fork's.
+  Margin margin_;
   Stage stage_ = Stage::asking;
   Instant progress_at_;
   Instant asked_at_;

@@ -21,6 +21,10 @@ std::optional<Refusal> Parting::step(absl::FunctionRef<void(Extent)> on_parted, 
   constexpr size_t kAtOnce = 64;
   if (left_.empty()) return Refusal::none;
   standstill_.step(now);
+  if (refused_at_ && !informed_) {
+    informed_ = fleet_.hear_afresh(*refused_at_, Health::up, now) || standstill_.too_long();
+    if (!informed_) return std::nullopt;
+  }
   const Ceiling ceiling = claim_.ceiling();
   if (!std::exchange(admitted_, true) && !claim_.leaves_room_for_repair()) return Refusal::capacity;
   const size_t first = left_.size() - std::min(left_.size(), kAtOnce);
@@ -29,9 +33,9 @@ std::optional<Refusal> Parting::step(absl::FunctionRef<void(Extent)> on_parted, 
     if (map_.shared(extent)) {  // Or it has been released.
       const std::optional<Refusal> verdict = part(extent, ceiling, now);
       if (!verdict) continue;
-      if (verdict == Refusal::capacity && claim_.widen()) {
+      if (verdict == Refusal::capacity && (!informed_ || claim_.widen())) {
+        refused_at_ = now;
         grants_.begin_parting();
-        moves_.clear();
         return std::nullopt;
       }
       if (verdict != Refusal::none) return verdict;
@@ -63,13 +67,29 @@ std::optional<Refusal> Parting::part(Extent extent, Ceiling ceiling, Instant now
     return Refusal::none;
   }
 
-  if (!map_.settled(extent)) return moves_.contains(extent) ? std::nullopt : std::optional(Refusal::capacity);
-  if (++moves_[extent] > map_.wanted() ||
-      grants_.add_spare_copy(extent, all_but(targets, refused->id()), ceiling, now) != Refusal::none)
+  // It moves once any other move or repair has ended. A donor that refuses it counts as full, so the next
+  // move goes to another.
+  const Copies partners = all_but(targets, refused->id());
+  if (map_.settled(extent)) {
+    if (grants_.add_spare_copy(extent, partners, ceiling, now) != Refusal::none) return Refusal::capacity;
+    map_.set_leaving(extent, refused->id());
+  } else if (!map_.whole(extent) && !has_room_beside(partners, ceiling)) {
     return Refusal::capacity;
-  map_.set_leaving(extent, refused->id());
+  }
   map_.note_waiter(extent, ExtentMap::Waiter::read);
   return std::nullopt;
+}
+
+// For all the copies that they lack.
+bool Parting::has_room_beside(Copies partners, Ceiling ceiling) const {
+  const FleetView fleet = fleet_.view();  // The map's own has old loads.
+  for (DonorIndex donor = 0; donor < map_.view().size(); ++donor) {
+    const Copy copy{.ref = {.donor = donor}};
+    if (fleet[donor].sound() && !fleet[donor].draining && has_room(fleet[donor], ceiling) &&
+        !map_.shares_domain(copy, partners))
+      partners.push_back(copy);
+  }
+  return map_.domains_of(partners) >= map_.wanted();
 }
 
 }  // namespace farfence::host

@@ -11,7 +11,7 @@
 namespace farfence::host {
 
 // One attempt to give shared extents room of their own, on every donor that would get their writes.
-// A copy whose donor has none moves to another.
+// A copy whose donor has none moves to another. A refusal rests on fresh word of the donors' loads.
 class Parting {
  public:
   // `cost` is how many of them need more room than the run has taken.
@@ -23,6 +23,7 @@ class Parting {
 
  private:
   std::optional<channel::Refusal> part(Extent extent, Ceiling ceiling, Instant now);
+  [[nodiscard]] bool has_room_beside(Copies partners, Ceiling ceiling) const;
 
   ExtentMap& map_;
   Grants& grants_;
@@ -30,7 +31,8 @@ class Parting {
   std::vector<Extent> left_;
   RoomClaim claim_;
   bool admitted_;
-  std::map<Extent, size_t> moves_;
+  std::optional<Instant> refused_at_;
+  bool informed_ = false;
   Standstill standstill_;
 };
 

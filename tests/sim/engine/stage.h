@@ -35,8 +35,9 @@ struct Stage {
     trace("{}: {}", who, situation);
   }
 
-  const size_t
-      group_extents;  // In half the runs it is zero, and hosts scatter, as real ones do over so few donors.
+  // In half the runs it is zero, and hosts scatter, as real ones do over so few donors.
+  size_t group_extents;
+  bool forks_often = false;  // In a fleet with room for every fork.
   bool has_third_copies = false;
   bool commits_on_touch = false;  // Most runs do.
   Dice dice;

@@ -27,10 +27,16 @@ class Program {
   void commit(Extent first, Extent end, std::function<void(channel::Refusal)> done = {});
   // Only while idle. It keeps its last extent.
   void release_one();
+  // Only while idle. Some extents are clean by then.
+  void flush_and_fork();
   // Forks if it is free to, and stands still once the donors have made the clones.
   void stop_inside_fork(Instant until);
   [[nodiscard]] bool idle() const;
   [[nodiscard]] bool is_flushing() const { return call_ && call_->kind == channel::Call::flush; }
+  // Or may be about to.
+  [[nodiscard]] bool is_forking() const {
+    return forking_ || is_flushing() || (call_ && call_->kind == channel::Call::fork_begin);
+  }
   [[nodiscard]] std::string what_it_waits_for() const;
 
   // The mailbox has an answer, or the daemon has read the report of a fork.

@@ -58,9 +58,7 @@ Snapshot::Snapshot(Context& context, Loader& loader, const Outbox& outbox, Evict
   child_.replicas->record.ticket = context.replicas.record.ticket;
   child_.replicas->record.extra_copies = context.replicas.record.extra_copies;
   child_.replicas->map.draw_on(context.run.room);
-  if (CloneRoom::is_crowded(context.map, context.fleet))
-    room_.emplace(context.map, context.replicas.grants, context.fleet, claim_, repair_wait_.standstill(),
-                  now);
+  if (CloneRoom::is_crowded(context.map, context.fleet)) make_room(CloneRoom::Margin::none, now);
 }
 
 Snapshot::~Snapshot() {
@@ -208,9 +206,14 @@ std::optional<Refusal> Snapshot::on_clones_missing(Instant now) {
   start_again(now);
   if (context_.map.revision() != revision_at_cloning_) return std::nullopt;  // A donor failed, not refused.
   if (++refusals_ > kMostRefusals) return Refusal::capacity;
-  room_.emplace(context_.map, context_.replicas.grants, context_.fleet, claim_, repair_wait_.standstill(),
-                now);
+  const bool lost_its_room = refusals_ > 1 && claim_.leaves_room_for_repair();
+  make_room(lost_its_room ? CloneRoom::Margin::ample : CloneRoom::Margin::none, now);
   return std::nullopt;
+}
+
+void Snapshot::make_room(CloneRoom::Margin margin, Instant now) {
+  room_.emplace(context_.map, context_.replicas.grants, context_.fleet, claim_, repair_wait_.standstill(),
+                margin, now);
 }
 
 void Snapshot::start_cloning() {

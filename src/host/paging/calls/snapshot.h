@@ -71,6 +71,7 @@ class Snapshot {
   void ask_for_clones(Extent extent, Ceiling ceiling);
   std::optional<channel::Refusal> await_clones(Instant now);
   std::optional<channel::Refusal> on_clones_missing(Instant now);
+  void make_room(CloneRoom::Margin margin, Instant now);
   void start_cloning();
   std::nullopt_t start_again(Instant now);
 
