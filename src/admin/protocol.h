@@ -19,6 +19,10 @@ using Json = nlohmann::json;
 // What `forget` calls the donors that a host may have missed.
 inline constexpr std::string_view kUnknownDonors = "unknown-donors";
 
+// A host hears every donor afresh before it gives its status. If the request has a list "doubted", it hears
+// only the donors at those addresses, and this many others.
+inline constexpr size_t kDonorsSampled = 8;
+
 struct Slice {
   uint32_t offset = 0;
   uint32_t total = 0;

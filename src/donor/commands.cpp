@@ -66,6 +66,7 @@ Json status(const Donor& donor, Instant now) {
             {"pages_written", report.pages_written},
             {"pages_pulled", report.pages_pulled},
             {"pages_damaged", store.damaged_pages()},
+            {"host_heartbeats", report.host_heartbeats},
             {"grants_refused", report.grants_refused},
             {"malformed_requests", report.malformed_requests}}}};
 }

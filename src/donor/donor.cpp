@@ -144,6 +144,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
 
   Demand::Extents others;
   if (beat->role == wire::Role::host) {
+    ++host_heartbeats_;
     const auto last = sightings_.find(caller);
     const bool may_run = !(last && last->leaving) && !is_silent(caller, exchange.now);
     const Status status = join_host(store_, caller, *beat, exchange.header.stamp, may_run);
@@ -433,6 +434,7 @@ DonorReport Donor::report() const {
                      .pages_read = pages_read_,
                      .pages_written = pages_written_,
                      .pages_pulled = syncer_.pages_pulled(),
+                     .host_heartbeats = host_heartbeats_,
                      .grants_refused = grants_refused_,
                      .malformed_requests = malformed_requests_};
   const std::vector<OwnerSummary> owners = store_.owners();

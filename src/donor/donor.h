@@ -46,6 +46,7 @@ struct DonorReport {
   uint64_t pages_read = 0;
   uint64_t pages_written = 0;
   uint64_t pages_pulled = 0;
+  uint64_t host_heartbeats = 0;
   uint64_t grants_refused = 0;
   uint64_t malformed_requests = 0;
 };
@@ -138,6 +139,7 @@ class Donor {
   std::atomic<bool> busy_ = false;
   std::atomic<uint64_t> pages_read_ = 0;
   std::atomic<uint64_t> pages_written_ = 0;
+  std::atomic<uint64_t> host_heartbeats_ = 0;
   std::atomic<uint64_t> grants_refused_ = 0;
   std::atomic<uint64_t> malformed_requests_ = 0;
 };

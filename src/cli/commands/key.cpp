@@ -12,7 +12,7 @@ using Keys = std::vector<Key>;
 
 // The nodes with this file might reach no others than those that have its first key.
 Result<> check_all_have(Fleet& fleet, const Key& key) {
-  const Survey survey = fleet.survey();
+  const Survey survey = fleet.survey(Freshness::recent);
   const std::string wanted = fingerprint_of(key);
   std::vector<std::string> behind;
   for (const std::vector<Node>* nodes : {&survey.hosts, &survey.donors}) {

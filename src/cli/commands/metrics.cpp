@@ -37,7 +37,7 @@ class FleetCollector {
 
   std::string survey() {
     const std::scoped_lock lock(mutex_);
-    Json report = report_on(fleet_.survey());
+    Json report = report_on(fleet_.survey(Freshness::recent));
     named_runs_.rename_others(report);
     past_counts_.add_to(report);
     return prometheus::TextSerializer().Serialize(to_metrics(report));

@@ -55,7 +55,7 @@ Result<int> set_host(const Invocation& call) {
     return stop(kExitUsage, "nothing to set: give --cache, --reserve or --unreserve");
   auto fleet = Fleet::open(settings);
   FARFENCE_TRY(fleet);
-  const Survey survey = fleet->survey();
+  const Survey survey = fleet->survey(Freshness::recent);
   const auto found = find_node(survey.hosts, settings.get("HOST"), "host");
   FARFENCE_TRY(found);
   const Node& host = **found;

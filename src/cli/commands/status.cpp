@@ -29,7 +29,7 @@ Json measure_repair(Fleet& fleet, const Survey& survey) {
   std::this_thread::sleep_until(survey.taken + kRepairSample);
   const double seconds = to_seconds(clock_now() - survey.taken);
   std::vector<Node> after = before;
-  fleet.refresh(after);
+  fleet.refresh(after, Freshness::recent);
   uint64_t repaired = 0;
   for (size_t i = 0; i < before.size(); ++i) {
     const uint64_t start = count_of(before[i], "repaired_bytes_total");
@@ -182,7 +182,7 @@ void print_refusals(const Json& report) {
 Result<int> status(const Invocation& call) {
   auto fleet = Fleet::open(call.settings);
   FARFENCE_TRY(fleet);
-  const Survey survey = fleet->survey();
+  const Survey survey = fleet->survey(Freshness::recent);
   Json report = report_on(survey);
   report["repair"] = measure_repair(*fleet, survey);
   if (call.settings.flag("json")) {

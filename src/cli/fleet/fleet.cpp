@@ -74,6 +74,13 @@ void sort_by_name(std::vector<Node>& nodes) {
       nodes, [](const Node& a, const Node& b) { return strverscmp(a.name.c_str(), b.name.c_str()) < 0; });
 }
 
+Json status_request(Freshness freshness, const std::set<std::string>& doubted = {}) {
+  Json request{{"command", "status"}, {"doubted", doubted}};
+  if (freshness == Freshness::proven || admin::to_text(request).size() > admin::kMaxRequestBytes)
+    request.erase("doubted");
+  return request;
+}
+
 }  // namespace
 
 Options operator_options() {
@@ -121,7 +128,7 @@ Survey Fleet::first_nodes() {
   return survey;
 }
 
-Survey Fleet::survey() {
+Survey Fleet::survey(Freshness freshness) {
   std::ignore = keys_.reread();  // If it is broken, the nodes' keys are compared with the last good ones.
   Survey survey = first_nodes();
   survey.cluster_keys = keys_.fingerprints();
@@ -134,7 +141,7 @@ Survey Fleet::survey() {
     while (donors_asked < survey.donors.size()) unasked.push_back(&survey.donors[donors_asked++]);
     if (unasked.empty()) break;
     survey.taken = clock_now();
-    ask_status(unasked);
+    ask_status(unasked, status_request(freshness));
     for (const Node* node : unasked) members.merge(list_of(*node, "members"));
 
     collect(survey.donors, "hosts", hosts);
@@ -143,6 +150,7 @@ Survey Fleet::survey() {
     add_unknown(survey.hosts, "host", with_members(hosts, members, wire::Role::host));
     add_unknown(survey.donors, "donor", with_members(donors, members, wire::Role::donor));
   }
+  settle_doubts(survey);
   drop_forgotten(survey.hosts, wire::Role::host, members, hosts);
   drop_forgotten(survey.donors, wire::Role::donor, members, donors);
   account_for_owners(survey);
@@ -156,8 +164,13 @@ Survey Fleet::survey() {
   return survey;
 }
 
+void Fleet::settle_doubts(Survey& survey) {
+  const Doubts doubts = doubts_in(survey);
+  ask_status(doubts.hosts, status_request(Freshness::recent, doubts.donors));
+}
+
 Result<std::vector<Node>> Fleet::chosen_hosts(const Settings& settings) {
-  const Survey found = survey();
+  const Survey found = survey(Freshness::recent);
   if (no_seed_answers(found)) return fail("no seed answers; see `farfence status`");
   const std::vector<Node>& hosts = found.hosts;
   if (!settings.has("host")) return hosts;
@@ -168,13 +181,13 @@ Result<std::vector<Node>> Fleet::chosen_hosts(const Settings& settings) {
   });
 }
 
-void Fleet::refresh(std::vector<Node>& nodes) {
+void Fleet::refresh(std::vector<Node>& nodes, Freshness freshness) {
   std::vector<Node*> all(nodes.size());
   std::ranges::transform(nodes, all.begin(), [](Node& node) { return &node; });
-  ask_status(all);
+  ask_status(all, status_request(freshness));
 }
 
-void Fleet::ask_status(const std::vector<Node*>& nodes) {
+void Fleet::ask_status(const std::vector<Node*>& nodes, const Json& request) {
   std::vector<Node*> asked;
   std::vector<Address> addresses;
   for (Node* node : nodes) {
@@ -186,7 +199,7 @@ void Fleet::ask_status(const std::vector<Node*>& nodes) {
     asked.push_back(node);
     addresses.push_back(node->address);
   }
-  auto replies = client_.ask_all(addresses, {{"command", "status"}});
+  auto replies = client_.ask_all(addresses, request);
   for (size_t i = 0; i < asked.size(); ++i) {
     // A seed may be a mistake, and a node may take over the address of one that was retired.
     if (replies[i] && replies[i]->at("role") != asked[i]->role)

@@ -14,6 +14,12 @@ Options operator_options();
 inline constexpr Option kHostOption{"host", Type::text,
                                     "Only on this host: its name, or K of a local cluster"};
 
+// How sure hosts must be of what they say about their donors.
+enum class Freshness {
+  recent,  // It may be a few seconds old, unless the donor's own answer, or its silence, casts doubt on it.
+  proven,  // Each hears every donor afresh. What cannot be undone needs that.
+};
+
 class Fleet {
  public:
   static Result<Fleet> open(const Settings& settings);
@@ -25,11 +31,11 @@ class Fleet {
   [[nodiscard]] const std::filesystem::path& key_file() const { return keys_.file(); }
 
   // Finds every node, and asks it for its status. Silence is recorded, and is no error.
-  Survey survey();
+  Survey survey(Freshness freshness = Freshness::proven);
   // The hosts of a new survey, or the one that kHostOption names.
   Result<std::vector<Node>> chosen_hosts(const Settings& settings);
   // Asks these nodes again.
-  void refresh(std::vector<Node>& nodes);
+  void refresh(std::vector<Node>& nodes, Freshness freshness = Freshness::proven);
 
   // Whether all that answered would obey this operator. A command that tells several asks this before it
   // changes anything.
@@ -53,7 +59,8 @@ class Fleet {
         public_key_(std::move(public_key)) {}
 
   Survey first_nodes();
-  void ask_status(const std::vector<Node*>& nodes);
+  void ask_status(const std::vector<Node*>& nodes, const Json& request);
+  void settle_doubts(Survey& survey);
 
   admin::Client client_;
   net::ClusterKeys keys_;

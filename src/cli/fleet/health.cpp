@@ -206,10 +206,11 @@ void check_waits(const Survey& survey, Problems& problems) {
 // From hosts to running donors, of which the host's view is as described.
 std::vector<std::string> paths_where(const Survey& survey, const char* key, const Json& value) {
   std::vector<std::string> paths;
+  const Views views(survey);
   for (const Node& donor : survey.donors) {
-    for (const auto& [host, view] : views_of(survey, donor)) {
+    for (const auto& [host, view] : views.of(donor)) {
       const bool explained = !donor.status || view->value("ailment", Json()).is_string();
-      if (!explained && view->value(key, Json()) == value) paths.push_back(host + " to " + donor.name);
+      if (!explained && view->value(key, Json()) == value) paths.push_back(host->name + " to " + donor.name);
     }
   }
   return paths;
@@ -219,12 +220,15 @@ std::vector<std::string> paths_where(const Survey& survey, const char* key, cons
 std::vector<std::string> paths_never_used(const Survey& survey) {
   std::vector<std::string> paths;
   for (const Node& host : survey.hosts) {
+    if (!host.status) continue;
+    std::set<std::string> known;
+    for (const Json& view : list_of(host, "donors")) {
+      known.insert(view.at("address"));
+      known.insert(view.value("identity", "?"));
+    }
     for (const Node& donor : survey.donors) {
-      const auto is_of_donor = [&](const Json& view) {
-        return view.at("address") == net::to_string(donor.address) ||
-               view.value("identity", "?") == donor.status->value("identity", "");
-      };
-      if (!host.status || !donor.status || std::ranges::any_of(list_of(host, "donors"), is_of_donor))
+      if (!donor.status || known.contains(net::to_string(donor.address)) ||
+          known.contains(donor.status->value("identity", "")))
         continue;
       const bool v4 = donor.address.ip.is_v4();
       const std::string need = fmt::format(" (which takes a route over IPv{})", v4 ? 4 : 6);
@@ -236,8 +240,9 @@ std::vector<std::string> paths_never_used(const Survey& survey) {
 
 void check_work(const Survey& survey, Problems& problems) {
   std::vector<std::string> ailments;
+  const Views views(survey);
   for (const Node& donor : survey.donors) {
-    if (const auto ailment = ailment_of(survey, donor)) ailments.push_back(*ailment);
+    if (const auto ailment = views.ailment_of(donor)) ailments.push_back(*ailment);
   }
   if (!ailments.empty()) {
     problems.push_back(

@@ -65,6 +65,22 @@ TEST_F(Health, AllIsWell) {
   EXPECT_TRUE(objections_to_stopping(survey, survey.donors[0]).empty());
 }
 
+TEST_F(Health, AHostIsAskedAgainOnlyIfADonorHasChangedSinceItsOldWord) {
+  for (size_t index = 0; index < 3; ++index) {
+    donor(index)["uptime_seconds"] = 100;
+    host()["donors"][index]["age_seconds"] = 1.5;
+  }
+  EXPECT_TRUE(doubts_in(survey).hosts.empty());
+  survey.donors[0].status = fail("no answer");
+  donor(1)["uptime_seconds"] = 1;
+  donor(2)["state"] = "draining";
+  EXPECT_EQ(doubts_in(survey).hosts, std::vector{survey.hosts.data()});
+  EXPECT_EQ(doubts_in(survey).donors.size(), 3);
+  host()["donors"][0]["state"] = "down";
+  host()["donors"][1]["age_seconds"] = 0;
+  EXPECT_EQ(doubts_in(survey).donors, std::set<std::string>{"127.0.0.1:3"});
+}
+
 TEST_F(Health, AFleetIsTooFullOnceTheOthersCouldNotTakeADonorsCopies) {
   host()["committed_bytes"] = 10 * kExtentBytes;
   EXPECT_EQ(verdict(), "ok");

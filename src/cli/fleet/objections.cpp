@@ -27,8 +27,9 @@ void object_to_sole_copies(const Survey& survey, const Node& donor, std::vector<
 
 void object_to_ailing_partners(const Survey& survey, const Node& donor,
                                std::vector<std::string>& objections) {
+  const Views views(survey);
   for (const Node& other : survey.donors) {
-    const auto ailment = &other == &donor ? std::nullopt : ailment_of(survey, other);
+    const auto ailment = &other == &donor ? std::nullopt : views.ailment_of(other);
     if (ailment && testimony(survey.hosts, "donors", other, "copies") > 0)
       objections.push_back(*ailment + ", and still holds copies that repair might need");
   }
@@ -88,9 +89,10 @@ Room room_for_status(const Survey& survey) {
 // Copies leave an ailing donor, as they do a draining one.
 FleetTable table_as_it_leaves(const Survey& survey, const Node& donor) {
   FleetTable table = table_of(survey);
+  const Views views(survey);
   for (size_t index = 0; index < table.donors.size(); ++index) {
     const Node& other = survey.donors[index];
-    table.donors[index].draining |= &other == &donor || ailment_of(survey, other).has_value();
+    table.donors[index].draining |= &other == &donor || views.ailment_of(other).has_value();
   }
   return table;
 }

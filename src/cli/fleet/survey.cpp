@@ -41,6 +41,14 @@ void tell_namesakes_apart(std::vector<Node>& hosts) {
   }
 }
 
+bool is_outdated(const Json& view, const Node& donor) {
+  constexpr double kSecondsBetweenAnswers = 2;  // The donor may have given its uptime that much later.
+  const double age = view.value("age_seconds", 0.0);
+  if (age == 0 || view.at("state") == "down") return false;
+  return !donor.status || donor.status->at("state") != view.at("state") ||
+         donor.status->at("uptime_seconds") < age + kSecondsBetweenAnswers;
+}
+
 }  // namespace
 
 uint64_t total_of(const std::vector<Node>& nodes, const char* key) {
@@ -119,17 +127,6 @@ std::vector<std::string> silent_among(const std::vector<Node>& nodes) {
   return names;
 }
 
-std::vector<std::pair<std::string, const Json*>> views_of(const Survey& survey, const Node& donor) {
-  const Json address = net::to_string(donor.address);
-  std::vector<std::pair<std::string, const Json*>> views;
-  for (const Node& host : survey.hosts) {
-    for (const Json& view : list_of(host, "donors")) {
-      if (view.at("address") == address) views.emplace_back(host.name, &view);
-    }
-  }
-  return views;
-}
-
 Json view_from(const Node& host, const Node& donor) {
   const Json& views = list_of(host, "donors");
   const auto view = std::ranges::find(views, Json(net::to_string(donor.address)),
@@ -137,17 +134,42 @@ Json view_from(const Node& host, const Node& donor) {
   return view == views.end() ? Json::object() : *view;
 }
 
-std::optional<std::string> ailment_of(const Survey& survey, const Node& donor) {
+Views::Views(const Survey& survey) {
+  for (const Node& donor : survey.donors) by_address_.try_emplace(net::to_string(donor.address));
+  for (const Node& host : survey.hosts) {
+    for (const Json& view : list_of(host, "donors"))
+      by_address_[view.at("address")].emplace_back(&host, &view);
+  }
+}
+
+std::optional<std::string> Views::ailment_of(const Node& donor) const {
   if (!donor.status) return std::nullopt;
   std::string ailment;
   std::vector<std::string> hosts;
-  for (const auto& [host, view] : views_of(survey, donor)) {
+  for (const auto& [host, view] : of(donor)) {
     if (!view->value("ailment", Json()).is_string()) continue;
     ailment = view->at("ailment");
-    hosts.push_back(host);
+    hosts.push_back(host->name);
   }
   if (hosts.empty()) return std::nullopt;
   return fmt::format("{} is {} (seen from {})", donor.name, ailment, some_of(hosts));
+}
+
+Doubts doubts_in(Survey& survey) {
+  std::map<std::string, const Node*> donors;
+  for (const Node& donor : survey.donors) donors[net::to_string(donor.address)] = &donor;
+  Doubts doubts;
+  for (Node& host : survey.hosts) {
+    bool doubted = false;
+    for (const Json& view : list_of(host, "donors")) {
+      const auto donor = donors.find(view.at("address"));
+      if (donor == donors.end() || !is_outdated(view, *donor->second)) continue;
+      doubts.donors.insert(donor->first);
+      doubted = true;
+    }
+    if (doubted) doubts.hosts.push_back(&host);
+  }
+  return doubts;
 }
 
 std::vector<Node> accepting_donors(const Survey& survey, const Node* except) {

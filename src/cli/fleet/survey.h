@@ -1,13 +1,16 @@
 // What the nodes of a fleet said about themselves, at about one moment.
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "admin/protocol.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "net/address.h"
 #include "wire/transport.h"
 
 namespace farfence::cli {
@@ -64,10 +67,32 @@ inline bool no_seed_answers(const Survey& survey) {
 }
 // What `host` says of `donor`. Empty if it has never heard it.
 Json view_from(const Node& host, const Node& donor);
-// What the hosts say of a donor, by their names.
-std::vector<std::pair<std::string, const Json*>> views_of(const Survey& survey, const Node& donor);
-// What some host finds wrong with a donor that is running, if anything.
-std::optional<std::string> ailment_of(const Survey& survey, const Node& donor);
+
+// What the hosts say of each donor. It points into the survey.
+class Views {
+ public:
+  using OfDonor = std::vector<std::pair<const Node*, const Json*>>;
+
+  explicit Views(const Survey& survey);
+
+  [[nodiscard]] const OfDonor& of(const Node& donor) const {
+    return by_address_.at(net::to_string(donor.address));
+  }
+  // What some host finds wrong with a donor that is running, if anything.
+  [[nodiscard]] std::optional<std::string> ailment_of(const Node& donor) const;
+
+ private:
+  std::map<std::string, OfDonor> by_address_;
+};
+
+// Hosts that rely on an old word from a donor which has since fallen silent, restarted, or begun or ended a
+// drain, and those donors' addresses.
+struct Doubts {
+  std::vector<Node*> hosts;
+  std::set<std::string> donors;
+};
+Doubts doubts_in(Survey& survey);
+
 // The donors that take new copies, leaving out `except`.
 std::vector<Node> accepting_donors(const Survey& survey, const Node* except = nullptr);
 size_t failure_domains_of(const std::vector<Node>& donors);

@@ -171,6 +171,19 @@ Json why_blocked(const PartitionReport& report, std::span<const DonorReport> don
                "wait";
 }
 
+// Those that are up, but for the doubted ones and the few that were heard longest ago.
+std::set<DonorIndex> donors_to_spare(std::span<const DonorReport> donors,
+                                     const std::set<std::string>& doubted) {
+  std::vector<DonorIndex> spared;
+  for (size_t index = 0; index < donors.size(); ++index) {
+    if (donors[index].view.up() && !doubted.contains(net::to_string(donors[index].view.address)))
+      spared.push_back(static_cast<DonorIndex>(index));
+  }
+  std::ranges::sort(spared, std::greater(), [&](DonorIndex donor) { return donors[donor].heard; });
+  spared.resize(spared.size() - std::min(spared.size(), admin::kDonorsSampled));
+  return {spared.begin(), spared.end()};
+}
+
 Json forget(Fleet& fleet, const std::string& name, Address address) {
   bool forgotten = fleet.discovery.forget(name, address);
   for (const DonorReport& donor : fleet.report()) {
@@ -185,7 +198,7 @@ Json forget(Fleet& fleet, const std::string& name, Address address) {
 
 Json Commands::operator()(const Json& request) const {
   const auto command = request.at("command").get<std::string>();
-  if (command == "status") return status();
+  if (command == "status") return status(request);
   if (command == "at-risk") return at_risk(request.at("donors"));
   if (command == "set-host") return set_host(request);
   if (command == "local-memory") return describe_local_memory(runs_, processes_);
@@ -220,17 +233,19 @@ Json Commands::operator()(const Json& request) const {
 }
 
 // So that a donor that died a moment ago is not reported as holding copies.
-bool Commands::hear_from_donors() const {
+bool Commands::hear_from_donors(const std::set<DonorIndex>& except) const {
   const Instant asked = clock_now();
-  while (!fleet_.hear_afresh(asked, Health::up, clock_now())) {
+  while (!fleet_.hear_afresh(asked, Health::up, clock_now(), except)) {
     if (clock_now() - asked >= 2s) return false;
     std::this_thread::sleep_for(500us);
   }
   return true;
 }
 
-Json Commands::status() const {
-  const bool donors_heard = hear_from_donors();
+Json Commands::status(const Json& request) const {
+  const auto unasked = request.contains("doubted") ? donors_to_spare(fleet_.report(), request["doubted"])
+                                                   : std::set<DonorIndex>();
+  const bool donors_heard = hear_from_donors(unasked);
   Json status{{"name", options_.name},
               {"role", "host"},
               {"release", kRelease},
@@ -300,6 +315,8 @@ Json Commands::status() const {
     if (!donors[index].view.up()) sole_copies = std::max(sole_copies, total.sourceless_extents);
     Json& entry = status["donors"].emplace_back(describe(donors[index], sole_copies));
     entry["drops_large_packets"] = caller_.drops_large_datagrams(donors[index].view.address);
+    entry["age_seconds"] =
+        unasked.contains(static_cast<DonorIndex>(index)) ? to_seconds(clock_now() - donors[index].heard) : 0;
   }
   return status;
 }

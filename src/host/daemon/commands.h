@@ -32,12 +32,12 @@ class Commands {
   admin::Json operator()(const admin::Json& request) const;
 
  private:
-  [[nodiscard]] admin::Json status() const;
+  [[nodiscard]] admin::Json status(const admin::Json& request) const;
   [[nodiscard]] admin::Json explain(const Run& run) const;
   [[nodiscard]] admin::Json at_risk(const std::set<std::string>& named) const;
   [[nodiscard]] admin::Json set(Run& run, const admin::Json& request) const;
   [[nodiscard]] admin::Json set_host(const admin::Json& request) const;
-  [[nodiscard]] bool hear_from_donors() const;
+  [[nodiscard]] bool hear_from_donors(const std::set<DonorIndex>& except = {}) const;
 
   const HostOptions& options_;
   CallerId id_;

@@ -53,6 +53,7 @@ class DonorWatch final : private Trials::Surroundings {
   void on_refusal(DonorIndex donor, wire::Status status);
 
   Pulse& pulse_of(DonorIndex donor) override { return donors_[donor].pulse; }
+  [[nodiscard]] Instant last_heard(DonorIndex donor) const { return donors_[donor].pulse.confirmed_at(); }
   // No donor is both up and doing work.
   [[nodiscard]] bool cut_off() const { return trials_.cut_off(); }
   void note_if_cut_off(Instant now);

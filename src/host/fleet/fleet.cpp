@@ -162,23 +162,25 @@ std::vector<DonorReport> Fleet::report() const {
                        .identity = state_.record.donors[donor].identity,
                        .view = state_.view[donor],
                        .copies = copies.count_on(static_cast<DonorIndex>(donor)),
-                       .round_trip = round_trip(static_cast<DonorIndex>(donor))});
+                       .round_trip = round_trip(static_cast<DonorIndex>(donor)),
+                       .heard = watch.last_heard(static_cast<DonorIndex>(donor))});
   }
   return reports;
 }
 
-bool Fleet::hear_afresh(Instant since, Health worst, Instant now) {
+bool Fleet::hear_afresh(Instant since, Health worst, Instant now, const std::set<DonorIndex>& except) {
   const std::lock_guard lock(state_.mutex);
-  const bool heard = has_heard_since(since, worst, now);
+  const bool heard = has_heard_since(since, worst, now, except);
   if (!heard) state_.wake();
   return heard;
 }
 
-bool Fleet::has_heard_since(Instant since, Health worst, Instant now) {
+bool Fleet::has_heard_since(Instant since, Health worst, Instant now, const std::set<DonorIndex>& except) {
   constexpr Duration kLongestWaitForFrees = 500ms;
   bool heard = true;
   for (size_t index = 0; index < state_.view.size(); ++index) {
     const auto donor = static_cast<DonorIndex>(index);
+    if (except.contains(donor)) continue;
     Pulse& pulse = watch.pulse_of(donor);
     const Instant freed = std::min(copies.freed_by(donor), since + kLongestWaitForFrees);
     if (state_.view[index].health > worst || pulse.confirmed_at() >= std::max(since, freed)) continue;

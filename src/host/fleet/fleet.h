@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "host/fleet/balancer.h"
@@ -17,6 +18,7 @@ struct DonorReport {
   DonorView view;
   size_t copies = 0;
   Duration round_trip{};
+  Instant heard{};  // When the last heartbeat that it answered left.
 };
 
 // The donors as this host knows them. Each part has one job, and this carries their messages to and from the
@@ -53,7 +55,8 @@ class Fleet {
   // Whether every donor up to health `worst` has answered since, and after freeing what it was told to.
   // Asks those that have not, so call it again until it says yes. One that is down is waited for only
   // briefly.
-  [[nodiscard]] bool hear_afresh(Instant since, Health worst, Instant now);
+  [[nodiscard]] bool hear_afresh(Instant since, Health worst, Instant now,
+                                 const std::set<DonorIndex>& except = {});
   // How long a call that was refused then has waited for donors. Each that leaves has its own time to return,
   // or restarts that overlap would add up to an outage.
   [[nodiscard]] Duration waited_for_donors(Instant since, Instant now) const;
@@ -97,7 +100,8 @@ class Fleet {
     wire::Reserved reserved;
   };
 
-  [[nodiscard]] bool has_heard_since(Instant since, Health worst, Instant now);
+  [[nodiscard]] bool has_heard_since(Instant since, Health worst, Instant now,
+                                     const std::set<DonorIndex>& except = {});
   Instant tend(DonorIndex donor, const wire::Reserved& reserved, Instant now);
   void send_heartbeat(DonorIndex donor, const wire::Reserved& reserved, uint64_t request);
   void on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Reader& reader, Instant now);
