@@ -154,10 +154,10 @@ size_t Syncer::pending() const {
 Instant Syncer::tick(Instant now, Sender& sender, Responder& responder) {
   const bool more_audits = audit_next(responder);
   const std::lock_guard lock(mutex_);
-  expire_pulls(now);
+  if (now >= first_deadline_) expire_pulls(now);
   advance_jobs(responder);
   Instant due = send_pulls(now, sender);
-  for (const auto& [id, pull] : pulls_) due = std::min(due, pull.deadline);
+  if (!pulls_.empty()) due = std::min(due, first_deadline_);
   if (links_.size() > kMaxLinks && pulls_.empty()) links_.clear();
   return more_audits ? now : due;
 }
@@ -193,9 +193,13 @@ bool Syncer::audit_next(Responder& responder) {
 }
 
 void Syncer::expire_pulls(Instant now) {
+  first_deadline_ = kNever;
   std::erase_if(pulls_, [&](const auto& entry) {
     const Pull& pull = entry.second;
-    if (pull.deadline > now) return false;
+    if (pull.deadline > now) {
+      first_deadline_ = std::min(first_deadline_, pull.deadline);
+      return false;
+    }
     Job& job = *pull.job;
     --job.in_flight;
     links_[job.source.address].on_settled();
@@ -265,6 +269,7 @@ void Syncer::send_pull(const std::shared_ptr<Job>& job, Instant now, Sender& sen
   last_pull_id_ = std::max(last_pull_id_ + 1, nanoseconds_of(now));
   const Pull& pull = pulls_[last_pull_id_] = {
       job, {job->unasked.begin(), job->unasked.begin() + count}, now + link.timeout()};
+  first_deadline_ = std::min(first_deadline_, pull.deadline);
   job->unasked.erase(job->unasked.begin(), job->unasked.begin() + count);
   ++job->in_flight;
 

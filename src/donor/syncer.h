@@ -95,6 +95,7 @@ class Syncer {
   Queues queued_;
   std::vector<std::shared_ptr<Job>> active_;  // By rank.
   std::map<uint64_t, Pull> pulls_;  // By id, which is the time of sending: a late reply still times the link.
+  Instant first_deadline_ = kNever;  // No pull's is sooner.
   uint64_t last_pull_id_ = 0;
   std::map<Address, SyncSourceLink> links_;
   std::set<Address> failed_top_ups_;
