@@ -10,7 +10,8 @@ from local_cluster import BUILD, execute, flags
 
 
 def model(change, **options):
-    options = {"seed": 1, "hosts": 60, "donors": 8, "processes": 4, "link": "2Gbit", "faults": 500, **options}
+    options = {"seed": 1, "hosts": 60, "donors": 8, "processes": 4, "link": "2Gbit", "faults": 500,
+               "writing_scans": 2, "rewriting_scans": 0, **options}
     return json.loads(execute([BUILD / "tests" / "fleet_model", change, *flags(**options)]).stdout.splitlines()[-1])
 
 

@@ -6,6 +6,7 @@
 #include "host/replicas/repair.h"
 #include "host/replicas/replicas.h"
 #include "model/network.h"
+#include "model/processor.h"
 
 namespace farfence::scale {
 
@@ -23,7 +24,7 @@ class Process final : public Task, private Socket, private host::StoredPages {
   [[nodiscard]] bool ready() const { return ready_; }
   host::ExtentMap& map() { return replicas_.map; }
 
-  double misses_per_second = 0;  // They are only counted, and not sent.
+  double misses_per_second = 0;  // For its groups, and for its share of the fleet's faults.
 
  private:
   Instant step(Instant now) override;
@@ -52,6 +53,9 @@ class HostNode final : public Task, public Socket {
   host::Fleet fleet;
   host::LinkScheduler link;
   std::deque<Process> processes;
+  Threads urgent_workers{kHostUrgentWorkers};
+  Threads bulk_workers{kHostBulkWorkers};
+  uint64_t pages_scanned = 0;
 
  private:
   Instant step(Instant now) override;

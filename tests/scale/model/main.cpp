@@ -25,10 +25,36 @@ void print(const Json& line) {
   std::fflush(stdout);
 }
 
+// Of services that hit 97% of the time.
+Duration access_p99(const Histogram& misses) { return misses.quantile(2.0 / 3); }
+
+// What each node has done since this was last asked, times `factor`: the least, the mean and the most.
+class Spread {
+ public:
+  Json take(const auto& nodes, auto total_of, double factor) {
+    totals_.resize(nodes.size());
+    std::vector<double> done;
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      const auto total = static_cast<double>(total_of(nodes[index]));
+      const double before = std::exchange(totals_[index], total);
+      if (!nodes[index].node.dead) done.push_back((total - before) * factor);
+    }
+    const auto [least, most] = std::ranges::minmax(done);
+    return {rounded(least), rounded(std::reduce(done.begin(), done.end()) / static_cast<double>(done.size())),
+            rounded(most)};
+  }
+
+ private:
+  std::vector<double> totals_;
+};
+
 // Runs the world, and reports each second.
 class Observer {
  public:
-  explicit Observer(World& world) : world_(world) { reset(); }
+  explicit Observer(World& world) : world_(world) {
+    reset();
+    take_rates(1);
+  }
 
   // False if `done` did not hold in time.
   bool run_until(const std::function<bool()>& done, Duration limit) {
@@ -41,12 +67,35 @@ class Observer {
     return done();
   }
 
+  // Once it has run.
+  Json summary() {
+    Json summary{{"access_p99_us", micros(access_p99(misses_))},
+                 {"worst_second_access_p99_us", micros(worst_access_p99_)},
+                 {"miss_p50_us", micros(misses_.quantile(0.5))},
+                 {"miss_p99_us", micros(misses_.quantile(0.99))}};
+    summary.update(take_rates(to_seconds(std::max(elapsed, kStep))));
+    return summary;
+  }
+
   Duration elapsed{};
   Histogram faults;
   Duration worst_p99{};  // Of any second.
   Duration longest_write{};
 
  private:
+  Json take_rates(double seconds) {
+    const auto scanned = [](const HostNode& host) { return host.pages_scanned; };
+    const auto host_work = [](const HostNode& host) {
+      return to_seconds(host.urgent_workers.worked + host.bulk_workers.worked);
+    };
+    const auto served = [](const DonorNode& donor) { return donor.misses_served; };
+    const auto donor_work = [](const DonorNode& donor) { return to_seconds(donor.worked()); };
+    return {{"host_scan_mib", scans_.take(world_.hosts, scanned, kPageBytes / seconds / (1 << 20))},
+            {"host_cores", host_cores_.take(world_.hosts, host_work, 1 / seconds)},
+            {"donor_misses", donor_misses_.take(world_.donors, served, 1 / seconds)},
+            {"donor_cores", donor_cores_.take(world_.donors, donor_work, 1 / seconds)}};
+  }
+
   void report() {
     const Paging& paging = world_.paging;
     const double seconds = to_seconds(steps_ * kStep);
@@ -62,23 +111,27 @@ class Observer {
     print({{"second", to_seconds(elapsed)},
            {"fault_p50_us", micros(paging.faults.quantile(0.5))},
            {"fault_p99_us", micros(paging.faults.quantile(0.99))},
+           {"access_p99_us", micros(access_p99(paging.misses))},
            {"donor_gbit",
             {{"read_ahead", gbit(paging.pages_read * kPageBytes)},
              {"write_back", gbit(2 * paging.pages_written * kPageBytes)},
              {"copies", gbit((world_.copies_made() - copies_before_) * kExtentBytes)},
+             {"trials", gbit(sent(wire::Kind::trial).bytes / 2)},
              {"syncs", gbit(sent(wire::Kind::sync).bytes)}}},
            {"donor_heartbeats", rate(wire::Kind::heartbeat)},
            {"dropped", world_.network.dropped},
            {"emptiest", rounded(loads.front())},
            {"fullest", rounded(loads.back())}});
     faults += paging.faults;
+    misses_ += paging.misses;
+    worst_access_p99_ = std::max(worst_access_p99_, access_p99(paging.misses));
     worst_p99 = std::max(worst_p99, paging.faults.quantile(0.99));
     longest_write = std::max(longest_write, paging.longest_write);
     reset();
   }
 
   void reset() {
-    world_.paging = {};
+    world_.paging = {.haste = world_.paging.haste};
     world_.network.sent = {};
     world_.network.dropped = 0;
     copies_before_ = world_.copies_made();
@@ -86,18 +139,15 @@ class Observer {
   }
 
   World& world_;
+  Histogram misses_;
+  Duration worst_access_p99_{};
+  Spread scans_;
+  Spread host_cores_;
+  Spread donor_misses_;
+  Spread donor_cores_;
   uint64_t copies_before_ = 0;
   int steps_ = 0;
 };
-
-// Returns the faults' p99 in the second before the change.
-Duration settle(World& world) {
-  world.start_paging();
-  world.run_for(300ms);
-  Observer steady(world);
-  steady.run_until([] { return false; }, 1s);
-  return steady.worst_p99;
-}
 
 Json describe_layout(World& world) {
   const Layout layout = layout_of(world);
@@ -159,8 +209,16 @@ Json age(const WorldOptions& options, unsigned changes, Duration limit) {
 
 Json run(const std::string& change, const WorldOptions& options, Duration limit) {
   World world(options);
+  if (options.skewed) skew_misses(world, options.seed);
+  world.run_for(options.settling);
   world.grant_empty_copies();
-  const Duration steady_p99 = settle(world);
+  world.start_paging();
+  world.run_for(options.warm_up);
+  Observer steady(world);
+  steady.run_until([] { return false; }, 1s);
+  const Json before = steady.summary();
+  print(before);
+  const uint64_t last_donor_bytes = world.donors.back().store.committed_extents() * kExtentBytes;
   const uint64_t copies_before = world.copies_made();
   Observer observer(world);
   Duration with_one_copy{};
@@ -181,7 +239,10 @@ Json run(const std::string& change, const WorldOptions& options, Duration limit)
                {"finished", finished},
                {"seconds", to_seconds(observer.elapsed)},
                {"two_copies_seconds", to_seconds(with_one_copy)},
-               {"steady_p99_us", micros(steady_p99)},
+               {"last_donor_bytes", last_donor_bytes},
+               {"before", before},
+               {"after", observer.summary()},
+               {"steady_p99_us", micros(steady.worst_p99)},
                {"p99_us", micros(observer.faults.quantile(0.99))},
                {"worst_second_p99_us", micros(observer.worst_p99)},
                {"longest_fault_us", micros(observer.faults.longest())},
@@ -222,6 +283,8 @@ int main(int argc, char** argv) try {
   app.add_option("--processes", options.processes, "On each host")->check(CLI::PositiveNumber);
   app.add_option("--writing-scans", options.writing_scans, "On each host");
   app.add_option("--reading-scans", options.reading_scans, "On each host");
+  app.add_option("--rewriting-scans", options.rewriting_scans, "On each host");
+  app.add_flag("--skewed", options.skewed, "Processes share the faults by Zipf's law, so hosts differ too");
   app.add_option("--faults", options.faults_per_second, "A second, on each host");
   app.add_option("--changes", changes, "For age: deaths and drains. These are a year's");
   app.add_option("--scatter-up-to", options.fleet.scatters_up_to, "As the host's setting");
@@ -231,12 +294,16 @@ int main(int argc, char** argv) try {
       ->check(CLI::Range(0.0, 1.0));
   app.add_option("--deaths", options.deaths, "For kill. Two need --three-copies 1")->check(CLI::Range(1, 2));
   app.add_flag("--uneven", options.uneven, "Processes' sizes are log-normal, up to 7.5 groups");
+  app.add_flag("--hasten", options.haste.on,
+               "Page in long messages, but for the twentieth of each second that is timed");
   app.add_flag("!--untold", options.told, "Nodes must find the rate of their links");
   app.add_flag("!--unpaced", options.paced, "No link scheduling and no credit");
   scale::add_quantity(app, "--stored", options.stored_bytes, parse_size, "On each donor [1.5TiB]");
   scale::add_quantity(app, "--link", options.link.bits_per_second, parse_rate, "Of each node [25Gbit]");
-  scale::add_quantity(app, "--latency", options.link.latency, parse_duration,
-                      "One way, software included [9us]");
+  scale::add_quantity(app, "--latency", options.link.latency, parse_duration, "One way [3us]");
+  scale::add_quantity(app, "--settle", options.settling, parse_duration,
+                      "Rebalance for this long before the load begins [0s]");
+  scale::add_quantity(app, "--warm-up", options.warm_up, parse_duration, "Under load [300ms]");
   scale::add_quantity(app, "--limit", limit, parse_duration, "Stop this long after the change [1h]");
   CLI11_PARSE(app, argc, argv);
 

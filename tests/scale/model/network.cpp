@@ -11,32 +11,38 @@ void Network::carry(Socket& from, Socket& to, Traffic traffic, Bytes head, Bytes
   Volume& volume = sent[static_cast<size_t>(wire::header_of(head).kind)];
   ++volume.messages;
   volume.bytes += size;
-  net::QueueEcho echo;
-  if (traffic == Traffic::bulk && request_took) {
-    from.node.gauge.on_reply_sent(from.node.path_rates[to.node.number], size);
-  } else if (traffic == Traffic::bulk) {
-    echo = from.node.gauge.on_request_sent(from.node.transits[to.node.number], size, timeline.now());
-  }
-  const auto delay = from.node.link.depart(size, timeline.now());
-  if (!delay) {
-    ++dropped;
-    return;
-  }
-
   if (spare_.empty()) spare_.push_back(&packets_.emplace_back(*this));
   Packet& packet = *spare_.back();
   spare_.pop_back();
   packet.from = &from;
   packet.to = &to;
   packet.traffic = traffic;
-  packet.queued = false;
+  packet.left = packet.queued = false;
   packet.size = size;
-  packet.is_reply = request_took.has_value();
-  packet.stamp = timeline.now() - request_took.value_or(Duration{});
-  packet.echo = echo;
+  packet.request_took = request_took;
   packet.head.assign(head.begin(), head.end());
   if (payload.size() < kPageBytes) packet.head.insert(packet.head.end(), payload.begin(), payload.end());
-  timeline.schedule(packet, timeline.now() + *delay);
+  if (from.sends_at > timeline.now()) return timeline.schedule(packet, from.sends_at);
+  packet.happen(timeline.now());
+}
+
+Bytes Network::pad(Bytes head, size_t size) {
+  std::ranges::copy(head, message_.begin());
+  return Bytes(message_).first(size);
+}
+
+void Network::depart(Packet& packet, Instant now) {
+  Node& node = packet.from->node;
+  const uint32_t peer = packet.to->node.number;
+  if (packet.traffic == Traffic::bulk && packet.request_took) {
+    node.gauge.on_reply_sent(node.path_rates[peer], packet.size);
+  } else if (packet.traffic == Traffic::bulk) {
+    packet.echo = node.gauge.on_request_sent(node.transits[peer], packet.size, now);
+  }
+  packet.stamp = now - packet.request_took.value_or(Duration{});
+  if (const auto delay = node.link.depart(packet.size, now)) return timeline.schedule(packet, now + *delay);
+  ++dropped;
+  spare_.push_back(&packet);
 }
 
 void Network::advance(Packet& packet, Instant now) {
@@ -49,14 +55,14 @@ void Network::advance(Packet& packet, Instant now) {
       return timeline.schedule(packet, *through);
     } else {
       const uint32_t peer = packet.from->node.number;
-      if (packet.traffic == Traffic::bulk && packet.is_reply) {
+      if (packet.traffic == Traffic::bulk && packet.request_took) {
         node.gauge.on_reply_received(node.transits[peer], peer, now - packet.stamp, packet.size, now);
       } else if (packet.traffic == Traffic::bulk) {
         node.gauge.on_request_received(node.path_rates[peer], peer, packet.echo, packet.size, now);
       }
-      std::memcpy(message_.data(), packet.head.data(), packet.head.size());
       packet.to->receive(
-          {*packet.from, packet.traffic, Bytes(message_).first(packet.size), now - packet.stamp}, now);
+          {*packet.from, packet.traffic, pad(packet.head, packet.size), packet.head, now - packet.stamp},
+          now);
     }
   }
   spare_.push_back(&packet);

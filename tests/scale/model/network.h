@@ -34,6 +34,7 @@ struct Arrival {
   Socket& from;
   Traffic traffic;
   Bytes message;  // Its pages are rubbish.
+  Bytes head;     // Without them.
   Duration on_the_way;
 };
 
@@ -53,6 +54,8 @@ class Network {
   // For a reply, `request_took` is its request's time on the way.
   void carry(Socket& from, Socket& to, Traffic traffic, Bytes head, Bytes payload,
              std::optional<Duration> request_took = {});
+  // Valid until the next message arrives anywhere.
+  Bytes pad(Bytes head, size_t size);
 
   Timeline timeline;
   std::array<Volume, UINT8_MAX> sent{};
@@ -61,20 +64,24 @@ class Network {
  private:
   struct Packet final : Event {
     explicit Packet(Network& owner) : network(owner) {}
-    void happen(Instant now) override { network.advance(*this, now); }
+    void happen(Instant now) override {
+      std::exchange(left, true) ? network.advance(*this, now) : network.depart(*this, now);
+    }
 
     Network& network;
     Socket* from = nullptr;
     Socket* to = nullptr;
     Traffic traffic{};
+    bool left = false;    // Its sender.
     bool queued = false;  // On the receiver's link.
     size_t size = 0;
-    bool is_reply = false;
+    std::optional<Duration> request_took;
     Instant stamp{};  // As in an envelope.
     net::QueueEcho echo;
     std::vector<std::byte> head;
   };
 
+  void depart(Packet& packet, Instant now);
   void advance(Packet& packet, Instant now);
 
   net::LinkInjection injection_;
@@ -96,6 +103,7 @@ class Socket : public Sender {
 
   Network& network;
   Node& node;
+  Instant sends_at{};  // Its thread is busy until then.
 };
 
 }  // namespace farfence::scale

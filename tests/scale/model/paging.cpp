@@ -1,5 +1,8 @@
 #include "model/paging.h"
 
+#include <numeric>
+#include <random>
+
 #include "host/paging/fetching/copy_choice.h"
 
 namespace farfence::scale {
@@ -10,11 +13,26 @@ using host::Direction;
 
 constexpr Duration kBlockedPoll = 1ms;
 constexpr size_t kUnpacedReadAhead = 120;  // In pages. A real scan has its batch as a bound.
+constexpr size_t kQueuedPages = 512;       // What a scan has yet to ask for.
+constexpr uint64_t kOutboxPages = 2048;
 
 const std::array<wire::SealedPage, wire::kMaxPagesPerMessage> kPages{};
 
 bool contains(const host::Copies& copies, const Copy& copy) {
   return std::ranges::count(copies, copy.id(), &Copy::id) != 0;
+}
+
+// What a miss takes on its host besides a worker's time: sockets, waking its thread, and waiting for a core.
+// It is fitted to real services with no neighbours.
+Duration rest_of_a_miss(Dice& dice) {
+  static const auto kSamples = [] {
+    std::mt19937_64 random;  // NOLINT(cert-msc32-c,cert-msc51-cpp): the same in every run.
+    std::array<Duration, 4096> samples;
+    for (Duration& sample : samples)
+      sample = Duration(std::llround(std::lognormal_distribution(std::log(9500.0), 1.12)(random)));
+    return samples;
+  }();
+  return kSamples[dice.below(kSamples.size())];
 }
 
 }  // namespace
@@ -30,7 +48,8 @@ Flow::Request& Flow::begin(Process& process, PageRange pages, Instant now) {
   return requests_.emplace_back(process, pages, now);
 }
 
-void Flow::ask(Request& request, const Copy& copy, wire::Kind kind, Traffic traffic) {
+void Flow::ask(Request& request, const Copy& copy, wire::Kind kind, Traffic traffic,
+               std::optional<wire::Pace> pace) {
   // Nearly always the newest.
   const auto place =
       std::find_if(requests_.rbegin(), requests_.rend(), [&](auto& one) { return &one == &request; });
@@ -38,12 +57,13 @@ void Flow::ask(Request& request, const Copy& copy, wire::Kind kind, Traffic traf
   writer_.clear().put(wire::Header{
       .kind = kind, .count = count, .id = first_id_ + (requests_.rend() - place - 1), .stamp = kIncarnation});
   if (kind == wire::Kind::read) writer_.put(wire::Read{});
-  std::array<wire::PageItem, wire::kMaxPagesPerMessage> items;
+  absl::InlinedVector<wire::PageItem, wire::kMaxPagesPerStream> items;
   for (uint16_t index = 0; index < count; ++index) {
     const auto offset = static_cast<uint16_t>((request.pages.first + index) % kExtentPages);
-    items[index] = {.copy = copy.id(), .version = kVersion, .offset = offset};
+    items.push_back({.copy = copy.id(), .version = kVersion, .offset = offset});
   }
-  writer_.put_all<wire::PageItem>(std::span(items).first(count));
+  writer_.put_all<wire::PageItem>(items);
+  if (pace) writer_.put(*pace);
   Socket::send(request.process->map().view()[copy.donor()].address, traffic, writer_.bytes(),
                std::as_bytes(std::span(kPages).first(kind == wire::Kind::write ? count : 0)));
   request.asked.push_back(copy);
@@ -65,11 +85,14 @@ void Flow::receive(const Arrival& arrival, Instant now) {
   if (header.id < first_id_ || header.status != wire::Status::ok) return;
   Request& request = requests_[header.id - first_id_];
   const wire::PageItem& item = *reader.take<wire::PageItem>();
-  const Copy* copy = request.process->map().find(extent_of(request.pages.first), item.copy);
+  const Copy* copy = std::ranges::find(request.asked, item.copy, &Copy::id);
+  if (copy == request.asked.end())
+    copy = request.process->map().find(extent_of(request.pages.first), item.copy);
   if (copy == nullptr) return;
   const Direction direction = header.kind == wire::Kind::read ? Direction::in : Direction::out;
   host_.link.set_credit(direction, copy->donor(), header.credit_kib_per_s);
   if (request.due == kNever || item.status != wire::Status::ok) return;
+  if (direction == Direction::in && (request.pages_streamed += header.count) < request.pages.count) return;
   request.answered.push_back(*copy);
   on_answer(request, now);
   forget_done();
@@ -81,26 +104,36 @@ Scan::Scan(HostNode& host, Process& process, Direction direction, Paging& paging
       direction_(direction),
       next_page_(dice_.below(process.extents() * kExtentPages)) {}
 
+size_t Scan::pages_per_message(Instant now) const {
+  return paging_.haste.joins_messages(now) ? wire::kMaxPagesPerMessage
+                                           : host_.link.pages_per_message(direction_, now);
+}
+
 bool Scan::has_room() const {
+  const uint64_t lead = direction_ == Direction::in ? kOutboxPages : 0;
+  if (partner_ != nullptr && pages_done_ + in_flight_ >= partner_->pages_done_ + lead) return false;
   if (direction_ == Direction::out) return in_flight_ < write_window_.pages();
   const size_t most = host_.link.most_in_flight(least_round_trip_);
   return in_flight_ < (most == SIZE_MAX ? kUnpacedReadAhead : most);
 }
 
 bool Scan::has_turn(Instant now) {
-  return now >= turn_.earliest() && host_.link.has_come(turn_, host::Rank::batch, now);
+  return now >= next_turn() && host_.link.has_come(turn_, host::Rank::batch, now);
 }
 
 Instant Scan::step(Instant now) {
   if (now >= first_due_) first_due_ = repeat_overdue(now);
   while (has_room() && has_turn(now)) {
-    const auto count = std::min<uint32_t>(host_.link.pages_per_message(direction_, now),
-                                          kExtentPages - next_page_ % kExtentPages);
+    const size_t turn = direction_ == Direction::in
+                            ? host_.link.plan_turn(turn_, kQueuedPages, host::Rank::batch, now)
+                            : pages_per_message(now);
+    const auto count = std::min<uint32_t>(turn, kExtentPages - next_page_ % kExtentPages);
+    host_.bulk_workers.run(kHostScan.of(count), now);
     in_flight_ += count;
     send_request(begin(process_, {next_page_, count}, now), now);
     next_page_ = (next_page_ + count) % (process_.extents() * kExtentPages);
   }
-  return has_room() ? std::min(turn_.earliest(), first_due_) : first_due_;
+  return has_room() ? std::min(next_turn(), first_due_) : first_due_;
 }
 
 Instant Scan::repeat_overdue(Instant now) {
@@ -115,7 +148,7 @@ Instant Scan::repeat_overdue(Instant now) {
     first = std::min(first, request.due);
   }
   if (timed_out) write_window_.on_timeout();
-  return first > now ? first : turn_.earliest();
+  return first > now ? first : next_turn();
 }
 
 void Scan::send_request(Request& request, Instant now) {
@@ -129,8 +162,14 @@ void Scan::send_read(Request& request, Instant now) {
   const auto [copy, other] =
       host::copies_for_turn(order, turns_++, process_.map().view(), host_.fleet, host_.link, now);
   const host::DonorIndex donor = copy.donor();
-  ask(request, copy, wire::Kind::read, Traffic::bulk);
-  request.due = now + host::abandon_read_ahead_after(host_.fleet.round_trip(donor));
+  const auto per_reply = std::min<uint32_t>(pages_per_message(now), request.pages.count);
+  const wire::Pace pace{.pages_per_reply = per_reply,
+                        .gap_ns = static_cast<uint32_t>(host_.link.time_to_stream(per_reply, now).count())};
+  request.pages_streamed = 0;
+  ask(request, copy, wire::Kind::read, Traffic::bulk,
+      per_reply < request.pages.count ? std::optional(pace) : std::nullopt);
+  request.due = now + host_.link.time_to_stream(request.pages.count - per_reply, now) +
+                host::abandon_read_ahead_after(host_.fleet.round_trip(donor));
   least_round_trip_ = host_.fleet.least_round_trip(donor);
   host_.link.book(turn_, {direction_, host::Rank::batch, request.pages.count, {&donor, 1}, other.donor()},
                   now);
@@ -158,6 +197,7 @@ void Scan::send_write(Request& request, Instant now) {
 void Scan::on_answer(Request& request, Instant now) {
   if (direction_ == Direction::in) {
     paging_.pages_read += request.pages.count;
+    host_.pages_scanned += request.pages.count;
   } else {
     const Extent extent = extent_of(request.pages.first);
     const host::Copies targets = process_.map().write_targets(extent);
@@ -171,18 +211,25 @@ void Scan::on_answer(Request& request, Instant now) {
   }
   request.due = kNever;
   in_flight_ -= request.pages.count;
-  wake(turn_.earliest());
+  pages_done_ += request.pages.count;
+  wake(next_turn());
+  if (partner_ != nullptr) partner_->wake(partner_->next_turn());
 }
 
-Faults::Faults(HostNode& host, double per_second, Paging& paging, Dice dice)
-    : Flow(host, paging, dice), per_second_(per_second), next_arrival_(host.network.timeline.now()) {}
+Faults::Faults(HostNode& host, const std::vector<double>& per_second, Paging& paging, Dice dice)
+    : Flow(host, paging, dice), next_arrival_(host.network.timeline.now()) {
+  std::partial_sum(per_second.begin(), per_second.end(), std::back_inserter(rates_so_far_));
+}
 
 Instant Faults::step(Instant now) {
   if (now >= next_arrival_) {
-    Process& process = host_.processes[dice_.below(host_.processes.size())];
-    begin(process, {static_cast<Page>(dice_.below(process.extents() * kExtentPages)), 1}, now);
+    const auto lot = std::ranges::lower_bound(rates_so_far_, dice_.fraction() * rates_so_far_.back());
+    Process& process = host_.processes[lot - rates_so_far_.begin()];
+    const uint32_t pages = paging_.haste.joins_messages(now) ? wire::kMaxPagesPerMessage : 1;
+    begin(process, {static_cast<Page>(dice_.below(process.extents() * kExtentPages)), pages}, now);
     host_.link.note_urgent_read(now);
-    next_arrival_ += Duration(std::llround(-1e9 * std::log1p(-dice_.fraction()) / per_second_));
+    next_arrival_ +=
+        Duration(std::llround(-1e9 * pages * std::log1p(-dice_.fraction()) / rates_so_far_.back()));
   }
   Instant due = next_arrival_;
   for (Request& request : requests_) {
@@ -193,8 +240,11 @@ Instant Faults::step(Instant now) {
 }
 
 void Faults::hedge(Request& request, Instant now) {
-  const host::Copies order = request.process->map().read_order(extent_of(request.pages.first));
-  const Copy& copy = request.asked.empty() ? order[0] : host::copy_after(order, request.asked[0].donor());
+  const host::ExtentMap& map = request.process->map();
+  const Extent extent = extent_of(request.pages.first);
+  const Copy copy = request.asked.empty()
+                        ? Copy{.ref = map.first_to_read(extent)}
+                        : host::copy_after(map.read_order(extent), request.asked[0].donor());
   suspect_silent(request, &host::Fleet::suspect);
   request.asked.clear();
   ask(request, copy, wire::Kind::read, Traffic::urgent);
@@ -202,8 +252,11 @@ void Faults::hedge(Request& request, Instant now) {
 }
 
 void Faults::on_answer(Request& request, Instant now) {
-  paging_.faults.record(now - request.began);
   request.due = kNever;
+  if (!paging_.haste.times_misses(request.began)) return;
+  paging_.faults.record(now - request.began);
+  paging_.misses.record(host_.urgent_workers.run(kHostMiss.of(1), now) - request.began +
+                        rest_of_a_miss(dice_));
 }
 
 }  // namespace farfence::scale

@@ -11,9 +11,22 @@
 
 namespace farfence::scale {
 
+// A long run can be hastened. Paging then moves the same bytes in the longest messages, except for a part of
+// each second, and only misses in that part are timed.
+struct Haste {
+  [[nodiscard]] bool joins_messages(Instant now) const { return on && now.time_since_epoch() % 1s >= 60ms; }
+  [[nodiscard]] bool times_misses(Instant now) const {
+    return !joins_messages(now) && !joins_messages(now - 10ms);
+  }
+
+  bool on = false;
+};
+
 // Of the whole fleet, since it was last emptied.
 struct Paging {
-  Histogram faults;
+  Haste haste;
+  Histogram faults;  // From the request to the reply.
+  Histogram misses;  // The same, with all the time on the host.
   Duration longest_write{};
   uint64_t pages_read = 0;
   uint64_t pages_written = 0;
@@ -29,6 +42,7 @@ class Flow : public Task, private Socket {
     PageRange pages;
     Instant began;
     Instant due{};  // kNever once it is done.
+    uint32_t pages_streamed = 0;
     host::Copies asked;
     host::Copies answered;
   };
@@ -36,7 +50,8 @@ class Flow : public Task, private Socket {
   Flow(HostNode& host, Paging& paging, Dice dice);
 
   Request& begin(Process& process, PageRange pages, Instant now);
-  void ask(Request& request, const host::Copy& copy, wire::Kind kind, Traffic traffic);
+  void ask(Request& request, const host::Copy& copy, wire::Kind kind, Traffic traffic,
+           std::optional<wire::Pace> pace = {});
   void suspect_silent(const Request& request, void (host::Fleet::*report)(host::DonorIndex));
   void forget_done();
   virtual void on_answer(Request& request, Instant now) = 0;
@@ -58,9 +73,18 @@ class Scan final : public Flow {
  public:
   Scan(HostNode& host, Process& process, host::Direction direction, Paging& paging, Dice dice);
 
+  // It writes what that one has read, which stays at most an outbox ahead.
+  void follow(Scan& reader) {
+    partner_ = &reader;
+    reader.partner_ = this;
+    next_page_ = reader.next_page_;
+  }
+
  private:
   Instant step(Instant now) override;
   void on_answer(Request& request, Instant now) override;
+  [[nodiscard]] Instant next_turn() const { return std::max(turn_.earliest(), host_.bulk_workers.free_at()); }
+  [[nodiscard]] size_t pages_per_message(Instant now) const;
   [[nodiscard]] bool has_room() const;
   bool has_turn(Instant now);
   Instant repeat_overdue(Instant now);
@@ -74,6 +98,8 @@ class Scan final : public Flow {
   host::WriteWindow write_window_;
   Duration least_round_trip_{};
   size_t in_flight_ = 0;
+  uint64_t pages_done_ = 0;
+  Scan* partner_ = nullptr;
   uint64_t turns_ = 0;
   host::LinkScheduler::Turn turn_;
   Instant first_due_ = kNever;  // No request is due sooner.
@@ -82,14 +108,15 @@ class Scan final : public Flow {
 // The demand reads of all a host's services: a Poisson process that never waits for the answers.
 class Faults final : public Flow {
  public:
-  Faults(HostNode& host, double per_second, Paging& paging, Dice dice);
+  // With a rate for each of its processes.
+  Faults(HostNode& host, const std::vector<double>& per_second, Paging& paging, Dice dice);
 
  private:
   Instant step(Instant now) override;
   void on_answer(Request& request, Instant now) override;
   void hedge(Request& request, Instant now);
 
-  double per_second_;
+  std::vector<double> rates_so_far_;
   Instant next_arrival_;
 };
 

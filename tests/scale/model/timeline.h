@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <queue>
 #include <tuple>
 #include <vector>
@@ -65,22 +67,25 @@ class Task : private Event {
   explicit Task(Timeline& timeline) : timeline_(timeline) {}
 
   void wake(Instant at = {}) {
-    if (at >= alarm_) return;
-    alarm_ = at;
-    timeline_.schedule(*this, at);
+    alarm_ = std::min(alarm_, at);
+    if (alarm_ >= scheduled_.back()) return;
+    scheduled_.push_back(alarm_);
+    timeline_.schedule(*this, alarm_);
   }
 
  private:
   virtual Instant step(Instant now) = 0;
 
   void happen(Instant now) final {
-    if (now < alarm_) return;  // An earlier alarm has replaced this one.
+    scheduled_.pop_back();
+    if (now < alarm_) return wake(alarm_);
     alarm_ = kNever;
     wake(step(now));
   }
 
   Timeline& timeline_;
   Instant alarm_ = kNever;
+  absl::InlinedVector<Instant, 6> scheduled_{kNever};  // Latest first. They cannot be called off.
 };
 
 }  // namespace farfence::scale

@@ -27,7 +27,9 @@ std::vector<uint32_t> uneven_sizes(uint64_t count, uint64_t extents, double larg
 }  // namespace
 
 World::World(const WorldOptions& options)
-    : network(options.link, options.told ? options.link.bits_per_second : 0), options_(options) {
+    : network(options.link, options.told ? options.link.bits_per_second : 0),
+      paging{.haste = options.haste},
+      options_(options) {
   while (donors.size() < options.donors) add_donor();
   run_for(kStartUp);
   Dice dice(options.seed);
@@ -55,8 +57,8 @@ DonorNode& World::add_donor() {
       .address = node.address(),
       .seeds = {(donors.empty() ? node : donors[0].node).address()},
       .link_bits_per_second = options_.link.bits_per_second * (options_.paced ? 1 : kBoundless)};
-  DonorNode& donor = donors.emplace_back(network, node, config, options_.stored_bytes * 4 / 3 / kExtentBytes,
-                                         options_.paced);
+  const uint64_t capacity = options_.stored_bytes * 4 / (options_.donors > 4 ? 3 : 2) / kExtentBytes;
+  DonorNode& donor = donors.emplace_back(network, node, config, capacity, options_.paced);
   donor_at_[node.address()] = &donor;
   return donor;
 }
@@ -84,16 +86,34 @@ void World::start_processes() {
 
 void World::start_paging() {
   Dice dice(options_.seed, 1);
+  const auto weight_of = [&](const Process& process) {
+    return options_.skewed ? process.misses_per_second : 1;
+  };
+  double weight_of_a_host = 0;
+  for (const HostNode& host : hosts) {
+    for (const Process& process : host.processes) weight_of_a_host += weight_of(process) / options_.hosts;
+  }
   for (HostNode& host : hosts) {
-    for (uint32_t scan = 0; scan < options_.writing_scans + options_.reading_scans; ++scan) {
-      const auto direction = scan < options_.writing_scans ? host::Direction::out : host::Direction::in;
+    std::vector<Process*> largest_first;
+    for (Process& process : host.processes) largest_first.push_back(&process);
+    std::ranges::stable_sort(largest_first, std::greater(), &Process::extents);
+    size_t scanners = 0;
+    const auto add_scan = [&](size_t process, host::Direction direction) -> Scan& {
       scans_
-          .emplace_back(host, host.processes[scan % options_.processes], direction, paging, Dice(dice.next()))
+          .emplace_back(host, *largest_first[process % options_.processes], direction, paging,
+                        Dice(dice.next()))
           .wake();
+      return scans_.back();
+    };
+    for (uint32_t scan = 0; scan < options_.writing_scans; ++scan) add_scan(scanners++, host::Direction::out);
+    for (uint32_t scan = 0; scan < options_.reading_scans + options_.rewriting_scans; ++scan, ++scanners) {
+      Scan& reader = add_scan(scanners, host::Direction::in);
+      if (scan >= options_.reading_scans) add_scan(scanners, host::Direction::out).follow(reader);
     }
-    if (options_.faults_per_second > 0) {
-      faults_.emplace_back(host, options_.faults_per_second, paging, Dice(dice.next())).wake();
-    }
+    std::vector<double> rates;
+    for (const Process& process : host.processes)
+      rates.push_back(options_.faults_per_second * weight_of(process) / weight_of_a_host);
+    if (options_.faults_per_second > 0) faults_.emplace_back(host, rates, paging, Dice(dice.next())).wake();
     run_for(100ms / Duration::rep{options_.hosts});
   }
 }

@@ -9,17 +9,21 @@ struct WorldOptions {
   uint64_t seed = 0;
   uint32_t hosts = 300;
   uint32_t processes = 48;  // On each host, as are the scans and the faults.
-  uint32_t writing_scans = 2;
   uint32_t reading_scans = 2;
-  double faults_per_second = 2000;
+  uint32_t rewriting_scans = 1;
+  uint32_t writing_scans = 0;
+  double faults_per_second = 27'000;
+  bool skewed = false;  // The fleet's processes share the faults by Zipf's law.
   uint32_t donors = 40;
-  uint64_t stored_bytes = uint64_t{1536} << 30;  // On each donor: three quarters of what it lends.
-  // The injected 3 µs, and 6 µs for the sockets and the code at both ends.
-  net::LinkInjection link{.latency = 9us, .bits_per_second = 25'000'000'000};
+  uint64_t stored_bytes = uint64_t{1536} << 30;  // On each donor: at most 3/4 of what it lends.
+  net::LinkInjection link{.latency = 3us, .bits_per_second = 25'000'000'000};
   bool uneven = false;      // Processes' sizes are log-normal, up to the 7.5 groups that 120 GiB are.
   double three_copies = 0;  // The share of the processes that keep so many.
   uint32_t deaths = 1;
   host::FleetOptions fleet;
+  Duration settling{};  // For rebalancing, before the load begins.
+  Duration warm_up = 300ms;
+  Haste haste;
   bool paced = true;
   bool told = true;  // Nodes have their links' rate as a ceiling.
 };
