@@ -1,5 +1,6 @@
 """The package and the recipes of docs/deploy.md, under systemd and Docker. This machine is the host and a donor."""
 
+import json
 import re
 from pathlib import Path
 
@@ -56,7 +57,16 @@ def test_the_units_run():
         assert shell(f"systemctl is-active farfence-{unit}").stdout == "active\n"
 
 
-def test_a_service_outlives_restarts_of_the_daemons():
+def host_property(name):
+    return shell(f"systemctl show --value --property {name} farfence-host").stdout.strip()
+
+
+def hang_the_host():
+    shell(f"kill -STOP {host_property('MainPID')}")
+    wait_until(lambda: host_property("NRestarts") == "1", timeout=200, what="the watchdog")
+
+
+def test_a_service_outlives_restarts_of_the_daemons_and_a_hang():
     unit = recipe("Run a service under systemd", "ini").replace("/usr/local/bin/graph-service",
                                                                 "/usr/bin/python3 /usr/local/lib/holder.py")
     Path("/etc/systemd/system/graph.service").write_text(
@@ -65,12 +75,27 @@ def test_a_service_outlives_restarts_of_the_daemons():
     shell("mkfifo /run/questions; touch /run/answers; systemctl daemon-reload")
     with open("/run/questions", "r+b", buffering=0) as questions:
         shell("systemctl start graph")
-        for count, daemon in enumerate(["host", "donor", "host"], 1):
+        for count, daemon in enumerate(["host", "donor", "host", None], 1):
             wait_until(lambda: Path("/run/answers").read_text(), timeout=120)
-            shell(f"systemctl restart farfence-{daemon}")
+            shell(f"systemctl restart farfence-{daemon}") if daemon else hang_the_host()
             questions.write(b"\n")
             wait_until(lambda: len(Path("/run/answers").read_text().split()) > count, timeout=120)
-    assert Path("/run/answers").read_text().split() == ["right"] * 4
+        [service] = json.loads(shell("farfence top --json").stdout)["partitions"]
+        assert service["pages_read"] > 0
+    assert Path("/run/answers").read_text().split() == ["right"] * 5
+
+
+def test_an_ordinary_users_script_uses_sudo_su_and_mount():
+    Path("/etc/sudoers.d/analytics").write_text("analytics ALL=NOPASSWD: ALL\n")
+    shell("mkdir /scratch; echo 'scratch /scratch tmpfs user,noauto' >> /etc/fstab; echo root:secret | chpasswd")
+    Path("/usr/local/lib/nightly.sh").write_text("""
+        sudo id --user
+        echo secret | su --command 'id --user'
+        mount /scratch; findmnt --noheadings --output SOURCE /scratch; umount /scratch
+        python3 -c 'heap = bytes(2**25); print(open("/proc/self/status").read().count("Seccomp:\\t2"))'
+        python3 /usr/local/lib/holder.py < /dev/null""")
+    script = shell("farfence run --limit 8M -- sh -e /usr/local/lib/nightly.sh", user="analytics")
+    assert script.stdout.split() == ["0", "0", "scratch", "1", "right"]
 
 
 def test_a_program_in_a_container():
