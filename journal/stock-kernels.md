@@ -61,3 +61,17 @@ The other six were not run again on 6.12, so their cause is not shown.
 
 At full speed, in a Debian 13 chroot on a new kernel with `process_madvise` and guard marks refused as 6.12 refuses them, 1,370 of 1,373 tests passed at `ed18c42`.
 One failure was that defect, one test calls `process_madvise` itself, and one leaves the chroot.
+
+## Swap over NBD cannot be compared in the guest
+
+Swap is a setting of the whole machine, so on a shared one it can only be tried in the guest. There Linux did not boot under KVM, and emulation slows each kind of work by another factor. One run each, on a busy machine:
+
+| | Outside | In the guest | Slower by |
+|---|--:|--:|--:|
+| `dd` from `/dev/zero`, in blocks of 4 KiB, MB/s | 7,000 | 460 | 15 |
+| A loop in Python, ms | 4.1 | 86 | 21 |
+| AES-256-GCM on 4 KiB, MB/s | 3,600 | 118 | 30 |
+| The same blocks through a pipe to another process, MB/s | 1,750 | 28 | 63 |
+
+The kernels and the programs' versions differ too. farfence seals pages and spins, while swap does neither and wakes other processes. So their ratio there could be off by four times, in either direction.
+Debian 13's kernel also lacks the version 1 memory controller, which `scripts/swap-over-nbd` uses. [The figures of 0.3.0](figures-0.3.md) remain the only comparison.
