@@ -34,3 +34,15 @@ once each on ten cores of an AMD guest. Its real wait was about three times the 
 So services now count twice, and jobs three times. From the spinning run at 64 MiB, the advice for 1.5 was 99 MiB, where about 112 was right. That is why the recipe asks again at the advised size.
 
 A run that has never been short of frames is not probed, so its curve is pure presumption. `explain` says so instead of advising. An ended run's curve is the sum over its epochs, since its last seconds are seldom typical.
+
+## What a new user's trial changed
+
+| Planted cause | What `explain` said | Now |
+|---|---|---|
+| A service's `--limit` was too low | That no wait was long. `set` refused the reservation that it advised | It ends with the limit, and advises both terms |
+| The host daemon was stopped for 40 ms in each 100 | To drain a donor | That the daemon stood still for 41% of the time. A donor is blamed only for 70% of the donors' wait |
+| A service shared its one core with four busy runs | That the other cores' users had 95% | It counts only the cores that the run may use |
+| A scan had ended | To reserve 14 MiB | That a scan gains little |
+
+What a reply does not account for is still counted as the donor's. To time each step of a worker would cost every miss, so the daemon instead sums how late its own sampling thread wakes.
+The table of slowdowns uses the host's usual time for a miss, so it does not show such stalls.

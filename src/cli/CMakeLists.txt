@@ -27,7 +27,9 @@ target_link_libraries(farfence_operator
   PUBLIC farfence_admin farfence_room absl::strings PkgConfig::prometheus
   PRIVATE farfence_cache tomlplusplus::tomlplusplus)
 
-farfence_unit_test(cli_test SOURCES fleet/health_test.cpp fleet/named_runs_test.cpp terminal_test.cpp
+farfence_unit_test(cli_test
+  SOURCES commands/explain_waits.cpp commands/explain_waits_test.cpp
+          fleet/health_test.cpp fleet/named_runs_test.cpp terminal_test.cpp
   LIBRARIES farfence_operator)
 
 add_executable(farfence_cli

@@ -33,6 +33,7 @@ def test_it_names_the_reservation_for_a_slowdown_also_once_the_run_has_ended(mak
     assert advised_mib("1.001") > max(16, advised_mib("1000x"))
     text = cluster.cli("explain", "it", "--slowdown", "1.001").stdout
     assert f"--reserve {advised_mib('1.001'):.0f}M" in text and "<- peak" in text
+    assert "Its own --limit holds it to 16 MiB" in text and f"--limit {advised_mib('1.001'):.0f}M" in text
     assert 4 <= len(re.findall(r"^\S+ [KM]iB +\S+x ", text, re.MULTILINE)) <= 7
     assert cluster.cli("set", "it", "--limit", "0", check=False).returncode == 1
 

@@ -113,7 +113,7 @@ def test_top_redraws_on_a_terminal(cluster):
     subprocess.run([FARFENCE, "top", "--dir", cluster.dir, "--count=2", "--interval=1ms"], stdout=theirs, check=True)
     os.close(theirs)
     screen = b""
-    while screen.count(b"partition(s)") < 2:
+    while screen.count(b"process(es)") < 2:
         screen += os.read(ours, 4096)
     os.close(ours)
     assert screen.count(b"\x1b[H") == 2

@@ -77,6 +77,16 @@ def test_stalling_workers(make_cluster):
     await_verdict(cluster, r"a worker.* service \(100%\)\.\n.* lacks processor time", lambda: stall(cluster, "host0"))
 
 
+def test_a_daemon_that_stands_still_knows_it(cluster):
+    start_service(cluster)
+
+    def is_noticed():
+        stall(cluster, "host0")
+        waits = json.loads(cluster.cli("explain", "service", "--json").stdout)["waits"]
+        return waits and waits["daemon_still_seconds"] > 0.1 * waits["seconds"]
+    wait_until(is_noticed, timeout=60)
+
+
 def test_frames_that_do_not_come_free(cluster):
     service = start_service(cluster)
     await_verdict(cluster, "a free frame", lambda: stall_evictors(service.pid))
@@ -90,5 +100,5 @@ def test_frames_that_do_not_come_free(cluster):
 def test_a_crowded_core(cluster):
     crowd = "for i in 1 2 3 4 5 6 7 8; do while :; do :; done & done; wait"
     cluster.start(["nice", "taskset", "-c", max(os.sched_getaffinity(0)), "sh", "-c", crowd], name="service")
-    await_verdict(cluster, r"a core\. The cores were used by")
+    await_verdict(cluster, r"a core\. The cores were used by.*\nIt may use only 1 of")
     assert json.loads(cluster.cli("explain", "service", "--json").stdout)["waits"]["saturation"]["cores"] > 0

@@ -85,9 +85,9 @@ Result<int> explain(const Invocation& call) {
     say(fmt::format("Paging is capped at {} each way", format_rate(rate)));
   if (run->value("compress", false)) say("Its pages are compressed on the network");
   print_sizes(*run);
-  print_advice(*run, *slowdown);
   print_moves(run->value("moves", Json::array()));
   print_waits(*run);
+  print_advice(*run, *slowdown);
   return 0;
 }
 

@@ -26,6 +26,22 @@ Curve curve_of(const Json& run, const char* figure) {
 bool has_ended(const Json& run) { return run.contains("ended_seconds_ago"); }
 bool is_measured(const Json& run) { return run.value("measured", true); }
 
+// With whatever else `set` needs to grant it, and to keep the run's class.
+void advise_reservation(const Json& run, double slowdown, uint64_t bytes) {
+  const uint64_t limit = run.at("limit_bytes");
+  const auto stated_limit = run.value<uint64_t>("stated_limit_bytes", 0);
+  if (limit != 0 && limit < bytes) {
+    say(fmt::format("Its {} holds it to {} of cache, at which misses slow it about {:.2f}x.",
+                    limit == stated_limit ? "own --limit" : "memory cgroup", format_size(limit),
+                    curve_of(run, "slowdown").at(static_cast<double>(limit))));
+  } else if (run.at("reserved_bytes") >= bytes) {
+    say("Its reservation is large enough.");
+  }
+  say(fmt::format("To stay within {:g}x, it needs about --reserve {}M{}{}.", slowdown, bytes / kMiB,
+                  stated_limit != 0 && stated_limit < bytes ? fmt::format(" --limit {}M", bytes / kMiB) : "",
+                  run.at("class") == "batch" ? ", with --class batch unless it is a service" : ""));
+}
+
 }  // namespace
 
 Result<double> parse_slowdown(std::string_view text) {
@@ -75,15 +91,14 @@ void print_advice(const Json& run, double slowdown) {
   const Json bytes = reservation_for(run, slowdown);
   if (!is_measured(run)) {
     say("It has hardly missed, so smaller sizes are unmeasured. Give it a --limit to measure them.");
-  } else if (run.at("behaviour") == "scanning") {
+  } else if (run.at("behaviour") == "scanning" || run.value("mostly_scanned", false)) {
     say("A scan gains little from a reservation that does not hold all of it.");
   } else if (bytes.is_null()) {
     say(fmt::format("Nothing shows yet that any part of this cache would hold it to {:g}x.", slowdown));
   } else if (bytes == 0) {
     say(fmt::format("It needs no reservation to stay within {:g}x.", slowdown));
   } else {
-    say(fmt::format("To stay within {:g}x, it needs about --reserve {}M.", slowdown,
-                    bytes.get<uint64_t>() / kMiB));
+    advise_reservation(run, slowdown, bytes);
   }
   if (run.contains("jobs_ahead")) {
     say(fmt::format(

@@ -111,7 +111,7 @@ void print_frame(std::vector<Json> rows, std::vector<Json> runs, const Sample& s
     runs.resize(std::min(runs.size(), std::max(lines / 4, lines - std::min(lines, total))));
     rows.resize(std::min(total, lines - runs.size()));
   }
-  say(fmt::format("{} partition(s), by {}{}", total, order,
+  say(fmt::format("{} paged process(es), by {}{}", total, order,
                   sample.silent_hosts.empty() ? "" : "; no answer from " + some_of(sample.silent_hosts)));
   Table table({"HOST", "NAME", "CLASS", "PID", "RESERVED", "QUOTA", "RESIDENT", "COMMITTED", "FAULT/s",
                "WP/s", "MISS/s", "P50", "P99", "READ/s", "USED/s", "WASTED/s", "WRITE/s", "STALL", "LOST"},
@@ -170,7 +170,7 @@ Command top_command() {
       {"count", Type::count, "Frames to show (default: until Ctrl-C on a terminal, and one elsewhere)"},
       kJsonOption,
   };
-  return {"top", "Show a live table of partitions", operator_options() + options, top};
+  return {"top", "Show a live table of paged processes", operator_options() + options, top};
 }
 
 }  // namespace farfence::cli

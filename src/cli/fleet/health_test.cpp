@@ -60,6 +60,12 @@ class Health : public testing::Test {
   Survey survey;
 };
 
+TEST_F(Health, WarnsOfCacheThatAStoppedRunKeepsFromAService) {
+  host()["held_cache"] =
+      Json::array({{{"service", "graph"}, {"holder", "nightly"}, {"bytes", kExtentBytes}}});
+  EXPECT_EQ(verdict(), "warn CACHE_HELD");
+}
+
 TEST_F(Health, AllIsWell) {
   EXPECT_EQ(verdict(), "ok");
   EXPECT_TRUE(objections_to_stopping(survey, survey.donors[0]).empty());

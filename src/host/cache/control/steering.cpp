@@ -178,6 +178,8 @@ uint64_t Steering::read_terms() {
     for (const Account* account : steered.accounts) in_use += account->pages_in_use();
     steered.tenant.in_use = in_use == 0 ? 0 : std::min(demand, with_room_to_grow(in_use, window));
     steered.tenant.scanning = steered.behaviour() == Behaviour::scanning && valued + pins < 2 * window;
+    if (steered.behaviour() == Behaviour::scanning) ++steered.scanning_lead;
+    if (steered.behaviour() == Behaviour::reusing) --steered.scanning_lead;
     steered.tenant.latency = run.latency();
     steered.tenant.held = run.allowance;
   }

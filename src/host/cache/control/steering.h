@@ -17,6 +17,7 @@ struct SteeredRun {
     bool latency = false;
     uint64_t reserved = 0;
     uint64_t limit = 0;
+    uint64_t stated_limit = 0;
 
     // Needs the ledger's lock.
     static Terms of(const RunEntry& run);
@@ -33,6 +34,7 @@ struct SteeredRun {
   double unstalled = 1;
   double running = 1;
   double waiting = 0;
+  int64_t scanning_lead = 0;  // The epochs in which it scanned, less those in which it reused pages.
   ProcessorUse processor_use;
   Outlook outlook;
 

@@ -47,7 +47,11 @@ const char* describe(const QuotaMove& move) {
 }  // namespace
 
 SteeredRun::Terms SteeredRun::Terms::of(const RunEntry& run) {
-  return {.name = run.name, .latency = run.latency(), .reserved = run.granted, .limit = run.limit()};
+  return {.name = run.name,
+          .latency = run.latency(),
+          .reserved = run.granted,
+          .limit = run.limit(),
+          .stated_limit = run.stated_limit};
 }
 
 nlohmann::json Steering::explain(const SteeredRun& steered) const {
@@ -73,6 +77,7 @@ nlohmann::json Steering::explain_ended(const std::function<bool(std::string_view
   nlohmann::json answer = outline(*steered, steered->terms);
   answer["quota_bytes"] = steered->outlook.peak_frames() * kPageBytes;
   answer["behaviour"] = "ended";
+  answer["mostly_scanned"] = steered->scanning_lead > 0;
   answer["curve"] = steered->outlook.overall(controller_.sizes());
   answer["ended_seconds_ago"] = to_seconds(now_ - steered->ended);
   return answer;
@@ -90,6 +95,7 @@ nlohmann::json Steering::outline(const SteeredRun& steered, const SteeredRun::Te
           {"class", terms.latency ? "latency" : "batch"},
           {"reserved_bytes", terms.reserved * kPageBytes},
           {"limit_bytes", terms.limit == kUnlimited ? 0 : terms.limit * kPageBytes},
+          {"stated_limit_bytes", terms.stated_limit == kUnlimited ? 0 : terms.stated_limit * kPageBytes},
           {"fair_share_bytes", steered.tenant.fair_share * kPageBytes},
           {"measured", steered.outlook.is_measured()},
           {"epoch_seconds", to_seconds(controller_.epoch())},

@@ -1,5 +1,7 @@
 #include "host/daemon/stalls/stall_watch.h"
 
+#include <bit>
+
 #include "base/processor_time.h"
 
 namespace farfence::host {
@@ -9,14 +11,21 @@ using admin::Json;
 
 constexpr Duration kCountEvery = 19ms;  // Out of step with anything that recurs at round times.
 constexpr Duration kCountWhenIdleEvery = 250ms;
+constexpr Duration kUsualLateness = 5ms;
 constexpr Duration kPeriod = 2s;
 constexpr size_t kPeriodsKept = 5;
 constexpr size_t kMostHolders = 3;
+constexpr const char* kNoRun = "daemons and unpaged programs";
 
-double cores_in_reach() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+// None if it has ended.
+CoreSet cores_allowed_to(int pid) {
+  cpu_set_t cores{};
+  sched_getaffinity(pid, sizeof cores, &cores);
+  return std::bit_cast<CoreSet>(cores);
 }
+
+double count_of(const CoreSet& cores) { return static_cast<double>(cores.count()); }
+double cores_in_reach() { return std::max(count_of(cores_allowed_to(0)), 1.0); }
 
 Json by_name(const auto& names, const std::valarray<double>& values) {
   Json named = Json::object();
@@ -32,7 +41,7 @@ Json largest_shares(const std::map<std::string, double>& amounts) {
   Json listed = Json::array();
   for (const auto& [amount, name] : in_order) {
     if (amount > kLeastShare * sum && listed.size() < kMostHolders)
-      listed.push_back({{"name", name}, {"share", amount / sum}});
+      listed.push_back({{"name", name}, {"share", amount / sum}, {"is_remainder", name == kNoRun}});
   }
   return listed;
 }
@@ -44,6 +53,7 @@ void StallWatch::RunUse::add(const RunUse& other, double sign) {
     name = other.name;
     is_service = other.is_service;
   }
+  allowed_cores |= other.allowed_cores;
   waits += sign * other.waits;
   for (const auto& [donor, waited] : other.waits_by_donor) waits_by_donor[donor] += sign * waited;
   for (const auto count : {&RunUse::faults, &RunUse::bytes_in, &RunUse::bytes_out, &RunUse::core_seconds})
@@ -59,9 +69,11 @@ void StallWatch::Saturation::add(const Saturation& other) {
 
 Instant StallWatch::tick(Instant now) {
   if (idle_cores_.measured_at() == Instant{}) idle_cores_.measure(now);
+  if (now - kUsualLateness > tick_due_) stood_still_ += now - tick_due_;
   const bool is_busy = count_unread_reports(now);
   if (now - period_began_ >= kPeriod) close_period(now);
-  return now + (is_busy ? kCountEvery : kCountWhenIdleEvery);
+  tick_due_ = clock_now() + (is_busy ? kCountEvery : kCountWhenIdleEvery);
+  return tick_due_;
 }
 
 // The mean length of a queue is the time that its members spend there each second. Returns whether any
@@ -120,6 +132,7 @@ std::map<channel::RunToken, StallWatch::RunUse> StallWatch::use_since_last_perio
     added.add(before.counted, -1);
     added.waits[static_cast<size_t>(WaitFor::core)] =
         to_seconds(watched.core_waits.look(pids[evictor], watched.taken_over));
+    if (pids[evictor] > 0) added.allowed_cores = cores_allowed_to(pids[evictor]);
     use[watched.run].add(added);
   }
   return use;
@@ -127,6 +140,7 @@ std::map<channel::RunToken, StallWatch::RunUse> StallWatch::use_since_last_perio
 
 void StallWatch::close_period(Instant now) {
   Period period{.seconds = to_seconds(now - std::exchange(period_began_, now)),
+                .still_seconds = to_seconds(std::exchange(stood_still_, {})),
                 .runs = use_since_last_period()};
   const double link_rate = caller_.gauge().rate();
   const double idle = idle_cores_.measure(now) / cores_in_reach();
@@ -152,29 +166,42 @@ Json StallWatch::explain(const Run& run) const {
   for (const Period& period : periods_) {
     if (!period.runs.contains(run.record.token)) continue;
     lately.seconds += period.seconds;
+    lately.still_seconds += period.still_seconds;
     lately.saturation.add(period.saturation);
     for (const auto& [token, use] : period.runs) lately.runs[token].add(use);
   }
   lock.unlock();
   if (lately.seconds == 0) return nullptr;
   const RunUse& own = lately.runs.at(run.record.token);
-  return {{"seconds", lately.seconds},          {"faults", own.faults},
-          {"core_seconds", own.core_seconds},   {"wait_seconds", by_name(kWaitNames, own.waits)},
-          {"holders", holders_in(lately, own)}, {"saturation", describe(lately.saturation, lately.seconds)}};
+  return {{"seconds", lately.seconds},
+          {"faults", own.faults},
+          {"core_seconds", own.core_seconds},
+          {"wait_seconds", by_name(kWaitNames, own.waits)},
+          {"holders", holders_in(lately, own)},
+          {"saturation", describe(lately.saturation, lately.seconds)},
+          {"daemon_still_seconds", lately.still_seconds},
+          {"allowed_cores", own.allowed_cores.count()},
+          {"host_cores", cores_allowed_to(0).count()}};
 }
 
 // Frames come free as pages are written back, and each class has its own workers.
 Json StallWatch::holders_in(const Period& period, const RunUse& own) const {
   std::map<WaitFor, std::map<std::string, double>> amounts;
-  double& others_cores = amounts[WaitFor::core]["(daemons and unpaged programs)"];
-  others_cores = period.saturation.cores * cores_in_reach();
+  // Each is taken to use its cores evenly.
+  const auto on_own_cores = [&](double seconds, const CoreSet& cores) {
+    return seconds * count_of(cores & own.allowed_cores) / std::max(count_of(cores), 1.0);
+  };
+  double others_cores = period.saturation.cores * cores_in_reach();
+  double own_cores_left = period.seconds * count_of(own.allowed_cores);
   for (const auto& [token, use] : period.runs) {
     amounts[WaitFor::worker][use.name] += use.is_service == own.is_service ? use.faults : 0;
     amounts[WaitFor::frame][use.name] += use.bytes_out;
     amounts[WaitFor::link][use.name] += use.bytes_in + use.bytes_out;
-    amounts[WaitFor::core][use.name] += use.core_seconds;
+    amounts[WaitFor::core][use.name] += on_own_cores(use.core_seconds, use.allowed_cores);
+    own_cores_left -= on_own_cores(use.core_seconds, use.allowed_cores);
     others_cores -= use.core_seconds;
   }
+  amounts[WaitFor::core][kNoRun] = std::min(on_own_cores(others_cores, cores_allowed_to(0)), own_cores_left);
   const std::vector<DonorReport> donors = fleet_.report();
   for (const auto& [index, waited] : own.waits_by_donor) {
     if (index < donors.size()) amounts[WaitFor::donor][donors[index].name] += waited;

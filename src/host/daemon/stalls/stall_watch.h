@@ -3,6 +3,7 @@
 // of a thread without a core.
 #pragma once
 
+#include <bitset>
 #include <deque>
 #include <valarray>
 
@@ -11,6 +12,8 @@
 #include "host/daemon/stalls/core_waits.h"
 
 namespace farfence::host {
+
+using CoreSet = std::bitset<CPU_SETSIZE>;
 
 // One thread calls tick. The rest is safe for any.
 class StallWatch {
@@ -40,6 +43,7 @@ class StallWatch {
     double bytes_in = 0;
     double bytes_out = 0;
     double core_seconds = 0;
+    CoreSet allowed_cores;
   };
 
   // For how long each would have been wholly used, had it done its work all at once.
@@ -54,6 +58,7 @@ class StallWatch {
 
   struct Period {
     double seconds = 0;
+    double still_seconds = 0;  // In which the daemon did not run, to judge by how late its ticks came.
     std::map<channel::RunToken, RunUse> runs;
     Saturation saturation;
   };
@@ -78,6 +83,8 @@ class StallWatch {
 
   Instant counted_at_ = clock_now();
   Instant period_began_ = clock_now();
+  Instant tick_due_ = kNever;
+  Duration stood_still_{};
   uint64_t faults_seen_ = 0;
   std::map<uint64_t, Watched> by_evictor_;
   std::map<channel::RunToken, RunUse> runs_waits_;  // Since each began.

@@ -31,6 +31,7 @@ std::string Calls::advice_for(const Call& call, Refusal refusal) const {
   const uint64_t written = context_.table.written_pages() * kPageBytes;
   const uint64_t held = context_.map.count_committed() * kExtentBytes;
   if ((refusal != Refusal::capacity && refusal != Refusal::limit) || written > held / 2) return {};
+  if (held < 16 * kExtentBytes) return "; if it will write little of that, try `farfence run --commit touch`";
   return fmt::format("; it has written only {} of the {} that it holds, so try `farfence run --commit touch`",
                      format_size(written), format_size(held));
 }
