@@ -69,9 +69,13 @@ Result<std::string> write_and_read_back(const std::filesystem::path& socket) {
                 farfence_error_message(error));
   }
   const std::span words(static_cast<volatile uint64_t*>(memory), kTestBytes / sizeof(uint64_t));
-  for (size_t i = 0; i < words.size(); ++i) words[i] = ~i;
+  const auto word_at = [&](size_t i) -> volatile uint64_t& {
+    if (i * sizeof(uint64_t) % kTestCacheBytes == 0) alarm(kPagingSeconds);  // Slow paging is no hang.
+    return words[i];
+  };
+  for (size_t i = 0; i < words.size(); ++i) word_at(i) = ~i;
   for (size_t i = 0; i < words.size(); ++i) {
-    if (words[i] != ~i) return fail("a page came back wrong; stop using this host, and report it as a bug");
+    if (word_at(i) != ~i) return fail("a page came back wrong; stop using this host, and report it as a bug");
   }
   farfence_statistics statistics{};
   if (farfence_get_statistics(&statistics) != FARFENCE_OK || statistics.pages_read == 0) {
