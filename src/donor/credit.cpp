@@ -12,6 +12,7 @@ constexpr double kUsableShared = 0.75;
 constexpr double kUsableInBursts = 0.85;
 constexpr double kPagingFloor = 0.1;
 constexpr double kRepairShare = 0.35;
+constexpr double kLeastInBursts = kPagingFloor + kRepairShare;  // However much services read.
 constexpr double kRepairShareUncontested = 0.5;
 // Repair may exceed its recent rate only so far, so that paging has time to make way. Without the factor, a
 // puller whose uneven path lets it use just a part of its credit would never reach its share.
@@ -37,8 +38,8 @@ double CreditPool::spend(const CallerId& caller, Flow flow, size_t bytes, Instan
   if (now - account.shared_at < kSharedFor)
     account.debt = std::min(account.debt + static_cast<double>(bytes), kMostDebt);
   if (now - accounts_[static_cast<size_t>(Flow::paging)].shared_at < kSharedFor) {
-    const Duration length(
-        static_cast<int64_t>(1e9 * static_cast<double>(bytes) / (kUsableInBursts * link_rate_)));
+    const double rate = std::max(kUsableInBursts * link_rate_ - urgent_rate_, kLeastInBursts * link_rate_);
+    const Duration length(static_cast<int64_t>(1e9 * static_cast<double>(bytes) / rate));
     busy_until_ = std::max(busy_until(), now - length) + length;
   }
   return account.share;

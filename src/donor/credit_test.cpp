@@ -100,6 +100,14 @@ TEST_F(CreditTest, OnlyTheBurstsOfSeveralCallersAreHeld) {
   EXPECT_NEAR(burst(4), 38 / 0.85, 1);
 }
 
+TEST_F(CreditTest, BurstsLeaveRoomForServicesReads) {
+  constexpr int kMessages = 100;
+  movers.assign(4, {Flow::paging, 0.05});
+  run(0.3);
+  for (uint8_t i = 0; i < kMessages; ++i) pool.spend({i}, Flow::paging, kMessageBytes, now);
+  EXPECT_NEAR(kMessages * kMessageBytes / to_seconds(pool.busy_until() - now) / kLink, 0.55, 0.02);
+}
+
 TEST(Credit, HostsWhoseBatchRunsMissShareTheBudget) {
   constexpr int kHosts = 4;
   CreditPool pool(kLink);
