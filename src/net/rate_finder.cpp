@@ -168,6 +168,7 @@ void RateFinder::probe(bool troubled, Instant now) {
   if (proven_ != 0 && extra_trouble_ > kLeastTrouble + kMostTrouble * usual_trouble_) {
     fall_back(proven_, now);
   } else if (!troubled && passed(now) > kBusy * unqueued_) {
+    if (proven_ == 0) proven_ = unqueued_;  // Or only a lasting queue would end the first probe.
     unqueued_ = std::min(unqueued_ * (unqueued_ < 2 * found_ ? kRiseNearKnownRate : kRise), ceiling_);
   }
 }

@@ -76,6 +76,12 @@ TEST_F(Bottleneck, TrafficThatLeavesRoomGoesOnLeavingIt) {
   EXPECT_LT(outcome.queued, 0.01);
 }
 
+TEST_F(Bottleneck, TheFirstProbeEndsAsSoonAsLaterOnes) {
+  RateFinder finder(2);
+  share = 0.5;
+  EXPECT_LT(run(finder, 25 * kGbit, 300ms).queued, 0.1);
+}
+
 TEST_F(Bottleneck, ACeilingHolds) {
   RateFinder finder(2, kGbit);
   run(finder, 10 * kGbit, 1s);
