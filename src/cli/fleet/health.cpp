@@ -104,9 +104,12 @@ void check_pages(const Survey& survey, Problems& problems) {
          "Restart the programs that have died, and those that `farfence top` shows with lost pages."});
   }
   if (const uint64_t single = total_of(survey.hosts, "single_copy_bytes"); single > 0) {
-    problems.push_back({"SINGLE_COPY", "warn", format_size(single) + " lacks two live copies",
-                        "Another donor failure could lose it.",
-                        "Stop no other donor. If repair makes no progress, bring a donor back or add one."});
+    problems.push_back(
+        {"SINGLE_COPY", "warn", format_size(single) + " lacks two live copies",
+         silent_among(survey.donors).size() < kLeastCopies
+             ? "Another donor failure could lose it."
+             : "Some may have none: `farfence at-risk` with the donors that are down names those runs.",
+         "Stop no other donor. If repair makes no progress, bring a donor back or add one."});
   }
 }
 
