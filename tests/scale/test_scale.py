@@ -31,6 +31,13 @@ def test_modelled_nodes_that_find_their_links_rate_do_nearly_as_well_as_those_th
     assert untold["p99_us"] <= 1.5 * told["p99_us"]
 
 
+@pytest.mark.parametrize("load", [{"rewriting_scans": 1, "limit": "0s"},
+                                  {"reading_scans": 0, "untold": True, "limit": "3500ms"}])
+def test_neither_scans_nor_the_start_of_a_repair_queue_before_services_at_a_full_hosts_load(load):
+    outcome = model("kill", hosts=36, donors=6, stored="2G", link="25Gbit", faults=27000, writing_scans=0, **load)
+    assert outcome["steady_p99_us"] <= 100 and outcome["after"]["worst_second_access_p99_us"] <= 70
+
+
 def test_300_modelled_hosts_fill_a_new_donor_and_then_stop():
     outcome = model("join", hosts=300, donors=40, stored="2G", writing_scans=0, reading_scans=0, faults=0)
     assert outcome["finished"] and outcome["single_copy_bytes"] == 0

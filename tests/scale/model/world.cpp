@@ -57,7 +57,7 @@ DonorNode& World::add_donor() {
       .address = node.address(),
       .seeds = {(donors.empty() ? node : donors[0].node).address()},
       .link_bits_per_second = options_.link.bits_per_second * (options_.paced ? 1 : kBoundless)};
-  const uint64_t capacity = options_.stored_bytes * 4 / (options_.donors > 4 ? 3 : 2) / kExtentBytes;
+  const uint64_t capacity = options_.stored_bytes * 4 / (options_.donors > 5 ? 3 : 2) / kExtentBytes;
   DonorNode& donor = donors.emplace_back(network, node, config, capacity, options_.paced);
   donor_at_[node.address()] = &donor;
   return donor;
