@@ -5,6 +5,7 @@
 
 #include <array>
 #include <fstream>
+#include <map>
 #include <sstream>
 #include <utility>
 
@@ -26,9 +27,11 @@ class IdleCores {
       unsigned cpu = 0;
       std::array<uint64_t, 5> spent{};  // User, nice, system, idle, and idle during input or output.
       std::istringstream(line.substr(3)) >> cpu >> spent[0] >> spent[1] >> spent[2] >> spent[3] >> spent[4];
-      if (CPU_ISSET(cpu, &usable)) ticks += spent[3] + spent[4];
+      const uint64_t idle = spent[3] + spent[4];
+      const uint64_t before = std::exchange(ticks_by_cpu_[cpu], idle);
+      if (CPU_ISSET(cpu, &usable)) ticks += idle - before;
     }
-    const auto idle = static_cast<double>(static_cast<int64_t>(ticks - std::exchange(ticks_, ticks)));
+    const auto idle = static_cast<double>(static_cast<int64_t>(ticks));
     return idle / static_cast<double>(sysconf(_SC_CLK_TCK)) /
            to_seconds(now - std::exchange(measured_at_, now));
   }
@@ -36,7 +39,7 @@ class IdleCores {
   [[nodiscard]] Instant measured_at() const { return measured_at_; }
 
  private:
-  uint64_t ticks_ = 0;
+  std::map<unsigned, uint64_t> ticks_by_cpu_;  // Apart, since the usable ones can change.
   Instant measured_at_{};
 };
 

@@ -143,7 +143,7 @@ void StallWatch::close_period(Instant now) {
                 .still_seconds = to_seconds(std::exchange(stood_still_, {})),
                 .runs = use_since_last_period()};
   const double link_rate = caller_.gauge().rate();
-  const double idle = idle_cores_.measure(now) / cores_in_reach();
+  const double idle = idle_cores_.measure(clock_now()) / cores_in_reach();
   period.saturation.cores = std::clamp(1 - idle, 0.0, 1.0) * period.seconds;
 
   const std::lock_guard lock(mutex_);
