@@ -64,5 +64,8 @@ Nothing was measured at 1.5 GiB, or beside jobs.
 
 ## The ledger
 
-`Member` has 25 fields, where it had 28. A child's shared pages are now just debt that is in its grace, and the roles of launchers have left the ledger.
+`Member` has 24 fields, where it had 28. A child's shared pages are now just debt that is in its grace, and the roles of launchers have left the ledger.
 Its folder has about as many lines as before, but these now include the stated headroom, locks and [resizing](live-settings.md).
+
+A second reading, field by field, found only one that nothing read. Headroom gave pins, locks and copies one bound, but each must still be counted in its own way.
+The guesses about owners and pins could go only with the promises of 0.5.0's manual.

@@ -77,8 +77,7 @@ struct Member {
   std::function<void()> wake;
   Notice notice;
   MemberRecord* record = nullptr;
-  uint64_t recorded_debt = 0;  // As it was when it joined.
-  bool may_own = true;         // The reservation.
+  bool may_own = true;  // The reservation.
 
   uint64_t allowance = 0;
   uint64_t target = 0;
