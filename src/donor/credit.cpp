@@ -31,24 +31,29 @@ CreditPool::CreditPool(double link_rate) : link_rate_(link_rate) { advance(0, {}
 
 double CreditPool::spend(const CallerId& caller, Flow flow, size_t bytes, Instant now) {
   const std::lock_guard lock(mutex_);
+  charge(caller, flow, bytes, now);
+  if (now - accounts_[static_cast<size_t>(Flow::paging)].shared_at < kSharedFor) {
+    const double rate = std::max(kUsableInBursts * link_rate_ - urgent_rate_, kLeastInBursts * link_rate_);
+    const Duration length(static_cast<int64_t>(1e9 * static_cast<double>(bytes) / rate));
+    busy_until_ = std::max(busy_until(), now - length) + length;
+  }
+  return share(flow);
+}
+
+void CreditPool::charge(const CallerId& caller, Flow flow, size_t bytes, Instant now) {
   Account& account = accounts_[static_cast<size_t>(flow)];
   if (std::exchange(account.last_caller, caller) != caller) account.shared_at = now;
   advance(flow == Flow::repair ? bytes : 0, now);
   // A caller that is alone keeps to the budget by itself. Its bursts only make up for lost time.
   if (now - account.shared_at < kSharedFor)
     account.debt = std::min(account.debt + static_cast<double>(bytes), kMostDebt);
-  if (now - accounts_[static_cast<size_t>(Flow::paging)].shared_at < kSharedFor) {
-    const double rate = std::max(kUsableInBursts * link_rate_ - urgent_rate_, kLeastInBursts * link_rate_);
-    const Duration length(static_cast<int64_t>(1e9 * static_cast<double>(bytes) / rate));
-    busy_until_ = std::max(busy_until(), now - length) + length;
-  }
-  return account.share;
 }
 
 void CreditPool::spend_on_batch_miss(const CallerId& caller, size_t bytes, Instant now) {
   constexpr size_t kSpentTogether = 32 << 10;
-  if (unspent_batch_bytes_.fetch_add(bytes, std::memory_order_relaxed) + bytes >= kSpentTogether)
-    spend(caller, Flow::paging, unspent_batch_bytes_.exchange(0), now);
+  if (unspent_batch_bytes_.fetch_add(bytes, std::memory_order_relaxed) + bytes < kSpentTogether) return;
+  const std::lock_guard lock(mutex_);
+  charge(caller, Flow::paging, unspent_batch_bytes_.exchange(0), now);
 }
 
 void CreditPool::tick(Instant now) {

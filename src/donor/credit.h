@@ -27,6 +27,7 @@ class CreditPool {
   // Records bulk bytes, and returns the caller's share.
   double spend(const CallerId& caller, Flow flow, size_t bytes, Instant now);
   // A batch run's miss is paging too. Now and then one pays for all since the last, so few take the lock.
+  // It holds no bulk back: misses are never held themselves, so they could do that for ever.
   void spend_on_batch_miss(const CallerId& caller, size_t bytes, Instant now);
   void spend_urgent(size_t bytes) { urgent_bytes_.fetch_add(bytes, std::memory_order_relaxed); }
   [[nodiscard]] double share(Flow flow) const { return accounts_[static_cast<size_t>(flow)].share; }
@@ -44,6 +45,7 @@ class CreditPool {
     std::atomic<double> share = 0;
   };
 
+  void charge(const CallerId& caller, Flow flow, size_t bytes, Instant now);
   void advance(size_t repair_bytes, Instant now);
 
   std::atomic<double> link_rate_;

@@ -120,6 +120,12 @@ TEST(Credit, HostsWhoseBatchRunsMissShareTheBudget) {
   EXPECT_NEAR(bytes / kLink, 0.75, 0.02);
 }
 
+TEST_F(CreditTest, BatchMissesThatFillTheLinkShutNoWriteOut) {
+  for (int miss = 0; miss < 100'000; ++miss, now += 4us)
+    pool.spend_on_batch_miss({static_cast<uint8_t>(miss % 3)}, 4096, now);
+  EXPECT_LE(pool.busy_until(), now);
+}
+
 TEST_F(CreditTest, DemandReadsComeOffTheTop) {
   movers = {{Flow::paging, 1}};
   run(0.25);
