@@ -10,11 +10,6 @@ constexpr Duration kLongestStall = 250ms;
 
 bool keeps_three(const Process& process) { return !process.has_exited && process.record->copies() == 3; }
 
-// By the lowest ceiling that these fleets have.
-bool has_only_room_for_repair(const DonorNode& donor) {
-  return 3 * (donor.store()->committed_extents() + 1) >= 2 * donor.store()->capacity_extents();
-}
-
 // Each is a list of its donors, in random order.
 std::vector<std::vector<DonorNode*>> shuffled_domains(World& world) {
   std::vector<std::vector<DonorNode*>> domains(world.living_domains());
@@ -47,8 +42,7 @@ void run_round(World& world, Mischief& mischief, bool daemon_is_away, bool is_la
     stage.note("all", "a donor is paused as two domains go");
     domains[2].front()->paused_until = stage.now() + 2s;
     work_for(world, stage.draw(100ms, 1s));
-    // Unless second copies need the room. Then the third is back only after the pause.
-    if (std::ranges::any_of(world.donors, has_only_room_for_repair)) stage.schedule.run_for(3s);
+    require(!neglects_a_third_copy(world), "three copies: a write goes on at two while a donor is paused");
   }
   world.stir(50);
   stage.schedule.run_for(stage.draw(10us, 1ms));

@@ -1,13 +1,17 @@
 #include "host/fleet/host_room.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 namespace farfence::host {
 
 Ceiling HostRoom::ceiling_for_third() const {
   const std::lock_guard lock(state_.mutex);
-  return Room(table()).ceiling(state_.some_host_repairs() ? Claim::latency : Claim::repair);
+  FleetTable in_reach = table();
+  std::erase_if(in_reach.donors, [](const FleetTable::Donor& donor) { return donor.health != Health::up; });
+  const bool must_yield = state_.some_host_repairs() && Room(std::move(in_reach)).shortage_of_thirds();
+  return Room(table()).ceiling(must_yield ? Claim::latency : Claim::repair);
 }
 
 // Copies that were lost with a store show in no donor's load, and those on a draining donor under no ceiling.

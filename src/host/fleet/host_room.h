@@ -10,7 +10,7 @@ class HostRoom {
  public:
   explicit HostRoom(FleetState& state) : state_(state) {}
 
-  // A third copy gets the room that is kept for repair only while no host lacks a second.
+  // A third copy gets the room that is kept for repair unless second ones may need it.
   [[nodiscard]] Ceiling ceiling_for_third() const;
   // Whether some donors were last heard before a reservation that may need what is left under this ceiling.
   // Their loads may then be too old to show where its room is.
