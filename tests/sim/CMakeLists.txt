@@ -2,7 +2,7 @@ add_library(farfence_sim STATIC
   engine/network.cpp engine/schedule.cpp
   model/evictor.cpp model/memory.cpp model/process.cpp model/program.cpp model/program_calls.cpp
   nodes/daemon.cpp nodes/donor_node.cpp nodes/host_node.cpp nodes/service.cpp nodes/workers.cpp
-  double_deaths.cpp forgery.cpp frequent_forks.cpp mischief.cpp promises.cpp reserved_room.cpp scenario.cpp siege.cpp
+  double_deaths.cpp families.cpp forgery.cpp mischief.cpp promises.cpp reserved_room.cpp scenario.cpp siege.cpp
   world.cpp)
 target_include_directories(farfence_sim PUBLIC ..)
 target_link_libraries(farfence_sim PUBLIC farfence_donor farfence_pager)
@@ -21,8 +21,9 @@ add_test(NAME simulator.reserved COMMAND simulator 6000000001 $<IF:$<BOOL:${FARF
 add_test(NAME simulator.reserved.touch COMMAND simulator 6500000001 $<IF:$<BOOL:${FARFENCE_FUZZ}>,10,80>)
 add_test(NAME simulator.forks COMMAND simulator 9000000001 $<IF:$<BOOL:${FARFENCE_FUZZ}>,3,20>)
 add_test(NAME simulator.forks.touch COMMAND simulator 9500000001 $<IF:$<BOOL:${FARFENCE_FUZZ}>,3,20>)
+add_test(NAME simulator.brim COMMAND simulator 12500000001 $<IF:$<BOOL:${FARFENCE_FUZZ}>,10,60>)
 set_tests_properties(simulator simulator.sieges simulator.forgers simulator.touch
-  simulator.reserved simulator.reserved.touch simulator.forks simulator.forks.touch
+  simulator.reserved simulator.reserved.touch simulator.forks simulator.forks.touch simulator.brim
   simulator.three simulator.three.sieges simulator.three.forgers PROPERTIES LABELS unit)
 
 farfence_fuzz_test(host_fuzz SOURCES host_fuzz.cpp LIBRARIES farfence_sim)

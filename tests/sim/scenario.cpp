@@ -1,8 +1,8 @@
 #include "sim/scenario.h"
 
 #include "sim/double_deaths.h"
+#include "sim/families.h"
 #include "sim/forgery.h"
-#include "sim/frequent_forks.h"
 #include "sim/mischief.h"
 #include "sim/model/program.h"
 #include "sim/reserved_room.h"
@@ -24,8 +24,8 @@ class Scenario {
   void run() {
     if (world_.is_besieged) {
       Siege(world_, mischief_).run();
-    } else if (stage_.forks_often) {
-      fork_often(world_);
+    } else if (stage_.has_room_for_all) {
+      world_.is_tight ? rewrite_during_a_pause(world_) : fork_often(world_);
     } else if (world_.reserves_room) {
       keep_reserved_room(world_, mischief_);
     } else if (world_.has_forger) {
@@ -235,7 +235,7 @@ class Scenario {
 
   void read_everything() {
     world_.stir(0);
-    world_.for_each_process([](Process& process) { process.program->read_everything(); });
+    world_.for_each_process([](Process& process) { process.program->touch_everything(/*write=*/false); });
     require(wait_until([&] { return programs_idle(); }), "progress: reads go unanswered:{}", describe());
   }
 

@@ -8,17 +8,13 @@ World::World(uint64_t seed, Tally& tally)
     : stage(seed, tally),
       is_besieged(seed % kFirstWithThree >= kFirstSiege && seed % kFirstWithThree < kFirstForgery),
       has_forger(seed % kFirstWithThree >= kFirstForgery),
-      reserves_room(seed >= kFirstReservation && seed < kFirstWithFrequentForks),
+      reserves_room(seed >= kFirstReservation && seed < kFirstFamily),
       is_tight(reserves_room || stage.dice.chance(seed % kFirstSiege >= kFirstTouch ? 0.5 : 0.25)) {
   stage.commits_on_touch = seed % kFirstSiege >= kFirstTouch;
   promises.room_is_scarce = is_tight || is_besieged;
   stage.network.conditions.latency = stage.dice.chance(0.8) ? 5us : stage.draw(20us, 3ms);
-  if (seed >= kFirstWithFrequentForks) {
-    stage.forks_often = true;
-    stage.group_extents = host::FleetOptions().group_extents;
-    for (NodeId id = 0; id < 15; ++id) add_donor({id, id, 12});
-    stage.schedule.run_for(1s);
-    hosts.emplace_back(stage, promises, donors.size()).launch();
+  if (seed >= kFirstFamily) {
+    set_up_for_family(seed >= kFirstTightFamily);
     return;
   }
   stage.has_third_copies = reserves_room ? seed % 5 == 0 : seed >= kFirstWithThree;
@@ -35,6 +31,15 @@ World::World(uint64_t seed, Tally& tally)
     for (uint32_t launches = reserves_room ? 0 : stage.between(1, 2); launches > 0; --launches) host.launch();
   }
   if (reserves_room) hosts.front().launch();
+}
+
+void World::set_up_for_family(bool tight) {
+  is_tight = tight;
+  stage.has_room_for_all = true;
+  if (!tight) stage.group_extents = host::FleetOptions().group_extents;
+  for (NodeId id = 0; id < (tight ? 4 : 15); ++id) add_donor({id, id, tight ? 7U : 12U});
+  stage.schedule.run_for(1s);
+  hosts.emplace_back(stage, promises, donors.size()).launch();
 }
 
 void World::add_donor(NodeId id, uint32_t domain) {

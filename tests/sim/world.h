@@ -13,8 +13,10 @@ inline constexpr uint64_t kFirstWithThree = 3'000'000'000;
 inline constexpr uint64_t kFirstTouch = 500'000'000;
 // From here on a service reserves room, on donors that its neighbours would fill.
 inline constexpr uint64_t kFirstReservation = 2 * kFirstWithThree;
-// From here on one run forks often, on fifteen small donors and in one group.
-inline constexpr uint64_t kFirstWithFrequentForks = 3 * kFirstWithThree;
+// From here on there is one run. It forks often, on fifteen small donors and in one group.
+inline constexpr uint64_t kFirstFamily = 3 * kFirstWithThree;
+inline constexpr uint64_t kFirstTightFamily =
+    4 * kFirstWithThree;  // It forks once, and then fills four donors.
 
 // A small fleet drawn from a seed: three to five donors, and one or two hosts with a few processes each.
 struct World {
@@ -22,6 +24,7 @@ struct World {
 
   void add_donor(NodeId id, uint32_t domain);
   void add_donor(DonorNode::Plan plan);
+  void set_up_for_family(bool tight);
   // Clears away processes that have exited, and gives the rest more to do.
   void stir(uint32_t operations);
   void for_each_process(const std::function<void(Process&)>& visit) const;

@@ -103,4 +103,21 @@ std::vector<Move> moves_to_make_way(const FleetView& fleet, std::span<const size
   return moves;
 }
 
+std::vector<Move> moves_to_spread_room(const FleetView& fleet, std::span<const size_t> own_copies,
+                                       Ceiling ceiling, size_t copies) {
+  const std::optional<uint32_t> roomiest = domain_with_most_room(fleet, ceiling);
+  std::vector<Move> moves;
+  int64_t room = 0;
+  for (size_t index = 0; index < fleet.size(); ++index) {
+    if (!takes_part(fleet[index])) continue;
+    const int64_t excess = int64_t{fleet[index].committed_extents} - extents_allowed(fleet[index], ceiling);
+    room -= excess;
+    if (excess < 0) continue;
+    moves.insert(moves.end(), std::min(std::clamp<size_t>(excess, 1, kMovesPerRound), own_copies[index]),
+                 {static_cast<DonorIndex>(index), ceiling, roomiest});
+  }
+  if (std::cmp_less(room, copies)) moves.clear();
+  return moves;
+}
+
 }  // namespace farfence::host

@@ -44,4 +44,9 @@ std::vector<Move> plan_moves(const FleetView& fleet, std::span<const Excess> exc
 // copies there, which makes room elsewhere. There are none unless just one domain has room.
 std::vector<Move> moves_to_make_way(const FleetView& fleet, std::span<const size_t> own_copies);
 
+// Room is of no use if it lies in too few domains, or makes up for donors that are past the ceiling. These
+// moves spread it. There are none unless it would then hold so many more copies.
+std::vector<Move> moves_to_spread_room(const FleetView& fleet, std::span<const size_t> own_copies,
+                                       Ceiling ceiling, size_t copies);
+
 }  // namespace farfence::host

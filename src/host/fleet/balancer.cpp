@@ -10,12 +10,15 @@ Instant Balancer::tick(Instant now) {
   if (now < next_round_) return next_round_;
   next_round_ = now + kBalanceRound;
   moves_.clear();
+  last_was_in_vain_ = std::exchange(round_is_wanted_, false) && !claimed_;
+  std::vector<Move> wanted = std::exchange(wanted_, {});
   std::erase_if(state_.groups, [](const std::weak_ptr<Group>& group) { return group.expired(); });
   if (!state_.watching) return next_round_;
   if (!repairs_.idle()) return next_round_;  // The last round's moves are among them.
   if (!repairs_.thirds.idle()) return next_round_;
   claimed_ = false;
-  moves_ = plan(now);
+  round_is_wanted_ = !wanted.empty();
+  moves_ = round_is_wanted_ ? std::move(wanted) : plan(now);
   std::ranges::shuffle(moves_, state_.random);
   moves_.resize(std::min(moves_.size(), kMovesPerRound));
   if (!moves_.empty()) {
@@ -25,11 +28,23 @@ Instant Balancer::tick(Instant now) {
   return next_round_;
 }
 
+bool Balancer::spread_room(Ceiling ceiling, size_t copies) {
+  const std::lock_guard lock(state_.mutex);
+  if (state_.some_host_repairs()) return false;
+  wanted_ = moves_to_spread_room(state_.view, count_own_copies(), ceiling, copies);
+  return (!wanted_.empty() && !last_was_in_vain_) || (round_is_wanted_ && claimed_);
+}
+
+std::vector<size_t> Balancer::count_own_copies() const {
+  std::vector<size_t> counts(state_.view.size());
+  for (size_t donor = 0; donor < counts.size(); ++donor)
+    counts[donor] = copies_.count_on(static_cast<DonorIndex>(donor));
+  return counts;
+}
+
 std::vector<Move> Balancer::plan(Instant now) {
   const FleetView& fleet = state_.view;
-  std::vector<size_t> own_copies(fleet.size());
-  for (size_t donor = 0; donor < own_copies.size(); ++donor)
-    own_copies[donor] = copies_.count_on(static_cast<DonorIndex>(donor));
+  const std::vector<size_t> own_copies = count_own_copies();
   std::vector<Move> moves;
   if (state_.some_host_repairs()) moves = moves_to_make_way(fleet, own_copies);
   if (!moves.empty() || repair_comes_first(fleet, own_copies)) return moves;

@@ -20,12 +20,16 @@ class Balancer {
   [[nodiscard]] bool claim_move(const Move& wanted);
   // A copy takes room on two donors meanwhile.
   [[nodiscard]] bool has_moves_under_way() const { return claimed_ && !repairs_.idle(); }
+  // For a write that lacks room for so many copies. Whether moves may yet make it. They are then the next
+  // round's.
+  [[nodiscard]] bool spread_room(Ceiling ceiling, size_t copies);
 
   // Under the fleet's lock. Returns when to call again.
   Instant tick(Instant now);
 
  private:
   std::vector<Move> plan(Instant now);
+  [[nodiscard]] std::vector<size_t> count_own_copies() const;
   void mark_overdue(std::span<Excess> excesses, Instant now);
 
   FleetState& state_;
@@ -35,6 +39,9 @@ class Balancer {
   std::atomic<bool> claimed_ = false;  // Any move, since the last were seen to have ended.
   std::vector<Move> moves_;
   Instant next_round_{};
+  std::vector<Move> wanted_;  // By a write, of the next round.
+  bool round_is_wanted_ = false;
+  bool last_was_in_vain_ = false;  // It was wanted, but no copy could move.
   std::map<DonorIndex, Instant> too_full_since_;
 };
 

@@ -14,6 +14,13 @@ Ceiling HostRoom::ceiling_for_third() const {
   return Room(table()).ceiling(must_yield ? Claim::latency : Claim::repair);
 }
 
+Ceiling HostRoom::ceiling_if_even(Claim claim) const {
+  const std::lock_guard lock(state_.mutex);
+  FleetTable even = table();
+  for (FleetTable::Donor& donor : even.donors) donor.copies = 0;
+  return Room(std::move(even)).ceiling(claim);
+}
+
 // Copies that were lost with a store show in no donor's load, and those on a draining donor under no ceiling.
 // So the hosts' own counts are added up. Those may be seconds old, and would refuse memory that has just been
 // freed, so they count only after such a loss, and during a drain.

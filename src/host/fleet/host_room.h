@@ -12,6 +12,8 @@ class HostRoom {
 
   // A third copy gets the room that is kept for repair unless second ones may need it.
   [[nodiscard]] Ceiling ceiling_for_third() const;
+  // As it would be if no donor were past it.
+  [[nodiscard]] Ceiling ceiling_if_even(Claim claim) const;
   // Whether some donors were last heard before a reservation that may need what is left under this ceiling.
   // Their loads may then be too old to show where its room is.
   [[nodiscard]] bool lags_behind_reserved(Ceiling ceiling) const;

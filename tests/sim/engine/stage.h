@@ -37,7 +37,7 @@ struct Stage {
 
   // In half the runs it is zero, and hosts scatter, as real ones do over so few donors.
   size_t group_extents;
-  bool forks_often = false;  // In a fleet with room for every fork.
+  bool has_room_for_all = false;  // That the programs will ask for.
   bool has_third_copies = false;
   bool commits_on_touch = false;  // Most runs do.
   Dice dice;

@@ -26,11 +26,11 @@ void Program::give_work(uint32_t operations) {
   }
 }
 
-void Program::read_everything() {
+void Program::touch_everything(bool write) {
   Thread& thread = threads_.front();
   for (Extent extent = kExtents; extent-- > 0;) {
     const PageRange pages = used_pages(extent);
-    for (Page page = pages.end(); page-- > pages.first;) thread.plan.push_back({page, false});
+    for (Page page = pages.end(); page-- > pages.first;) thread.plan.push_back({page, write});
   }
   thread.actor.wake();
 }

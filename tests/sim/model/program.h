@@ -21,14 +21,14 @@ class Program {
 
   // Each thread does about this many more things.
   void give_work(uint32_t operations);
-  // Reads every committed page once. Only while idle.
-  void read_everything();
+  // Reads or writes every committed page once. Only while idle.
+  void touch_everything(bool write);
   // Only while idle. `done` is given the daemon's answer.
   void commit(Extent first, Extent end, std::function<void(channel::Refusal)> done = {});
   // Only while idle. It keeps its last extent.
   void release_one();
-  // Only while idle. Some extents are clean by then.
-  void flush_and_fork();
+  // Only while idle. The extents before `end` are clean by then.
+  void flush_and_fork(Extent end);
   // Forks if it is free to, and stands still once the donors have made the clones.
   void stop_inside_fork(Instant until);
   [[nodiscard]] bool idle() const;

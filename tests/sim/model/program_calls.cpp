@@ -195,8 +195,8 @@ void Program::set_writable(PageRange pages, bool writable) {
   }
 }
 
-void Program::flush_and_fork() {
-  ask(Kind::flush, {0, first_page_of(stage_.between(1, kExtents))}, [this](Refusal) { begin_fork(); });
+void Program::flush_and_fork(Extent end) {
+  ask(Kind::flush, {0, first_page_of(end)}, [this](Refusal) { begin_fork(); });
 }
 
 void Program::stop_inside_fork(Instant until) {

@@ -56,7 +56,7 @@ Daemon::Run* Daemon::open_run(const std::shared_ptr<channel::RunSpec>& spec) {
   run.terms.commit = spec->commit;
   fleet.reservations.restore(run.terms.room, {spec->reserve_room_bytes, spec->copies_wanted()});
   run.terms.on_refusal = [this, spec](channel::Refusal cause, std::string_view reason) {
-    require(!stage.forks_often, "progress: {} is refused in a fleet with room: {}", spec->name.view(),
+    require(!stage.has_room_for_all, "progress: {} is refused in a fleet with room: {}", spec->name.view(),
             reason);
     // Any of its processes may be forking too.
     const auto processes = std::ranges::count(host.processes, spec, &Process::run);

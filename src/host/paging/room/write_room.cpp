@@ -161,7 +161,7 @@ void WriteRoom::note_refusal(Extent extent, Need& need, Instant now) {
     need.hopeless = now - need.since >= kPatienceWithOutage;
     return;
   }
-  if (need.refusal == Refusal::capacity && context_.fleet.room.is_short_by_an_outage() &&
+  if (need.refusal == Refusal::capacity && room_may_come(extent) &&
       now - need.since < kPatienceWithOutage - kPatience) {
     need.refused_since = kNever;
     need.hopeless = false;
@@ -174,6 +174,13 @@ void WriteRoom::note_refusal(Extent extent, Need& need, Instant now) {
     need.refused_since = now;
   }
   need.hopeless = now - need.refused_since >= kPatience;
+}
+
+bool WriteRoom::room_may_come(Extent extent) {
+  Fleet& fleet = context_.fleet;
+  const size_t copies = context_.map.shared(extent) ? 1 : context_.map.wanted();  // Those part one by one.
+  return fleet.balancer.spread_room(fleet.room.ceiling_if_even(charge_.claim()), copies) ||
+         fleet.room.is_short_by_an_outage();
 }
 
 // Returns whether there was any.

@@ -56,6 +56,7 @@ class WriteRoom {
   std::optional<channel::Refusal> ask(Instant now);
   void end(channel::Refusal verdict, const std::string& cause, Instant now);
   void note_refusal(Extent extent, Need& need, Instant now);
+  [[nodiscard]] bool room_may_come(Extent extent);
   bool give_back_unused();
   void release(Extent extent);
 

@@ -1,4 +1,4 @@
-#include "sim/frequent_forks.h"
+#include "sim/families.h"
 
 #include "sim/model/program.h"
 
@@ -19,7 +19,7 @@ void fork_often(World& world) {
       const uint64_t choice = stage.dice.below(10);
       if (choice < 4 && relatives < kMostRelatives) {
         ++relatives;
-        process.program->flush_and_fork();
+        process.program->flush_and_fork(stage.between(1, kExtents));
       } else if (choice < 6) {
         process.program->commit(0, kExtents);
       } else if (choice < 7) {
@@ -32,6 +32,26 @@ void fork_often(World& world) {
     });
     stage.schedule.run_for(stage.draw(10us, 30ms));
   }
+}
+
+void rewrite_during_a_pause(World& world) {
+  Stage& stage = world.stage;
+  const Process& process = *world.hosts.front().state().processes.front();
+  Program& parent = *process.program;
+  const auto finish = [&] {
+    for (const Instant start = stage.now(); !parent.idle() && !process.has_exited; stage.schedule.run_for(50ms))
+      require(stage.now() - start < 30s, "progress: a parent waits for{}", parent.what_it_waits_for());
+  };
+  finish();
+  parent.commit(0, kExtents);
+  finish();
+  parent.touch_everything(/*write=*/true);
+  finish();
+  parent.flush_and_fork(kExtents);
+  finish();
+  stage.pick(world.donors).paused_until = stage.now() + stage.between(1, 120) * 100ms;
+  parent.touch_everything(/*write=*/true);
+  finish();
 }
 
 }  // namespace farfence::sim

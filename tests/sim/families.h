@@ -1,0 +1,14 @@
+// One run whose processes all fit the fleet, so the daemon's model allows it no refusal.
+#pragma once
+
+#include "sim/world.h"
+
+namespace farfence::sim {
+
+// With no fault, relatives fork, commit and exit side by side. They need several pairs of donors, but under
+// half of the fleet.
+void fork_often(World& world);
+// A parent rewrites what it shares with its child while a donor is paused. The two need every last extent.
+void rewrite_during_a_pause(World& world);
+
+}  // namespace farfence::sim
