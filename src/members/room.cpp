@@ -227,33 +227,12 @@ struct RoomBetween {
   uint64_t second = 0;
 };
 
-// Of just three domains, no other can take a lost donor's third copies. So those must fit beside the reserved
-// ones in the rest of its own, with every donor filled to `level`.
-bool domains_outlast_a_loss(const FleetTable& table, Ceiling level) {
-  if (table.reserved.thirds == 0) return true;
-  FleetTable filled = table;
-  for (Donor& donor : filled.donors)
-    donor.copies = std::max<uint64_t>(donor.copies, level.extents_of(donor.capacity));
-  const std::vector<Domain> domains = Domains(filled, &Donor::stays).widest_first;
-  return domains.size() != kMostCopies || std::ranges::all_of(filled.donors, [&](const Donor& lost) {
-           if (!lost.stays()) return true;
-           const Domain& own = *std::ranges::find(domains, lost.domain, &Domain::id);
-           const uint64_t needed = std::min(table.thirds, table.reserved.thirds + lost.copies);
-           return own.capacity == own.largest ||
-                  own.free - Domain().add(lost).free >= static_cast<double>(needed);
-         });
-}
-
-bool leaves_reserved(const FleetTable& table, Ceiling level, Ceiling safe) {
-  return RoomBetween(table, level, safe).holds(table.reserved) && domains_outlast_a_loss(table, level);
-}
-
 Ceiling below_reserved(const FleetTable& table, Ceiling safe) {
   if (table.reserved.extents == 0) return safe;
   Ceiling fits(0, safe.largest_size);
   for (uint32_t too_high = safe.millionths; too_high - fits.millionths > 1;) {
     const Ceiling middle((fits.millionths + too_high) / 2, safe.largest_size);
-    (leaves_reserved(table, middle, safe) ? fits.millionths : too_high) = middle.millionths;
+    (RoomBetween(table, middle, safe).holds(table.reserved) ? fits.millionths : too_high) = middle.millionths;
   }
   return fits;
 }
@@ -335,7 +314,7 @@ uint64_t Room::extents_left(Claim claim) const {
 
 bool Room::holds_reserved() const {
   const FleetTable useful = without_growing_donors(table_);
-  return leaves_reserved(useful, 0, safe_ceiling(useful));
+  return RoomBetween(useful, 0, safe_ceiling(useful)).holds(table_.reserved);
 }
 
 uint64_t Room::extents_admitted() const {

@@ -14,18 +14,6 @@ Ceiling HostRoom::ceiling_for_third() const {
   return Room(table()).ceiling(must_yield ? Claim::latency : Claim::repair);
 }
 
-std::optional<uint32_t> HostRoom::domain_needed_for_thirds() const {
-  const std::lock_guard lock(state_.mutex);
-  std::map<uint32_t, uint64_t> room;
-  for (const DonorView& donor : state_.view) {
-    if (donor.up() && !donor.draining) room[donor.domain] += room_on(donor, wire::kFullCeiling);
-    if (room.size() > kMostCopies) break;
-  }
-  if (room.size() != kMostCopies) return std::nullopt;
-  const auto fullest = std::ranges::min_element(room, {}, [](const auto& entry) { return entry.second; });
-  return fullest->second <= table().thirds ? std::optional(fullest->first) : std::nullopt;
-}
-
 Ceiling HostRoom::ceiling_if_even(Claim claim) const {
   const std::lock_guard lock(state_.mutex);
   FleetTable even = table();

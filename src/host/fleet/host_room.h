@@ -12,8 +12,6 @@ class HostRoom {
 
   // A third copy gets the room that is kept for repair unless second ones may need it.
   [[nodiscard]] Ceiling ceiling_for_third() const;
-  // Of just three domains, each must hold every extent that has three copies. The fullest, if it may not.
-  [[nodiscard]] std::optional<uint32_t> domain_needed_for_thirds() const;
   // As it would be if no donor were past it.
   [[nodiscard]] Ceiling ceiling_if_even(Claim claim) const;
   // Whether some donors were last heard before a reservation that may need what is left under this ceiling.

@@ -79,11 +79,9 @@ tl::expected<DonorIndex, channel::Refusal> place(const FleetView& fleet, const P
   }
   const auto avoided = [&](DonorIndex donor) { return fleet[donor].avoided(); };
   const auto cut_off = [&](DonorIndex donor) { return std::ranges::count(request.cut_off, donor) != 0; };
-  const auto spared = [&](DonorIndex donor) { return fleet[donor].domain == request.spared_domain; };
   if (request.sound_only) std::erase_if(candidates, avoided);
   if (!std::ranges::all_of(candidates, cut_off)) std::erase_if(candidates, cut_off);
   if (!std::ranges::all_of(candidates, avoided)) std::erase_if(candidates, avoided);
-  if (!std::ranges::all_of(candidates, spared)) std::erase_if(candidates, spared);
   if (candidates.empty()) {
     return tl::unexpected(reachable ? channel::Refusal::capacity : channel::Refusal::replicas);
   }

@@ -41,9 +41,8 @@ struct PlacementRequest {
   std::span<const DonorIndex> cut_off;                       // From those, lately. The very last resort.
   bool sound_only = false;                                   // Otherwise an ailing donor is the last resort.
   std::span<const DonorIndex> only;                          // If there are any, no other will do.
-  std::optional<DonorList> preferred;     // If the extent is kept with a group: its donors, the best first.
-  bool is_new = false;                    // The extent is not yet committed.
-  std::optional<uint32_t> spared_domain;  // Chosen only if no other will do as well.
+  std::optional<DonorList> preferred;  // If the extent is kept with a group: its donors, the best first.
+  bool is_new = false;                 // The extent is not yet committed.
 };
 
 // Failing a preferred one: a donor drawn at random, which scatters each donor's partners; or a second one, if

@@ -66,7 +66,11 @@ std::optional<Refusal> Commitment::judge(Budget& budget, Instant now) {
     // Reserved room may be taken for a while, by copies that are to be freed or to move.
     const bool is_owed = refusal == Refusal::capacity && claim_.is_covered();
     const bool widened = informed_ && is_owed && claim_.widen();
-    if (informed_ && !widened && ((all_accounted_for && !is_owed) || !patient)) return refusal;
+    const bool is_final = (all_accounted_for && !is_owed) || !patient;
+    if (informed_ && !widened) {
+      if (do_without_third(is_final)) return std::nullopt;
+      if (is_final) return refusal;
+    }
     refused_at_ = informed_ && is_owed && !widened ? now + kRestWhileDonorsGrow : now;
     informed_ = widened;
     patient_since_ = patient_since_.value_or(now);
@@ -78,6 +82,14 @@ std::optional<Refusal> Commitment::judge(Budget& budget, Instant now) {
     return Refusal::replicas;
   }
   return Refusal::none;
+}
+
+// A process that lacks a third copy already would wait in vain at every allocation.
+bool Commitment::do_without_third(bool has_waited) {
+  if (copies_ == kLeastCopies || !claim_.is_covered() || (!has_waited && map_.totals().missing_third == 0))
+    return false;
+  copies_ = kLeastCopies;
+  return true;
 }
 
 // A donor that has returned may have the room, and only a refusal has to wait for word of the others.
@@ -111,11 +123,12 @@ std::optional<Refusal> Commitment::place_missing(Budget& budget, Instant now) {
     if (!budget.spend()) return std::nullopt;
     const Extent extent = extents_[passed_];
     map_.open(extent);
+    map_.make_do(extent, copies_ < map_.wanted());
     opened_ = std::max(opened_, passed_ + 1);
     for (const Copy& copy : map_.copies(extent)) {
       if (!map_.view()[copy.donor()].up()) map_.remove(extent, copy.id());  // Nothing is in it yet.
     }
-    for (Copies copies = map_.copies(extent); map_.domains_of(copies) < map_.wanted();
+    for (Copies copies = map_.copies(extent); map_.domains_of(copies) < copies_;
          copies = map_.copies(extent)) {
       const Refusal refusal = grants_.add_copy(extent, copies, ceiling, now);
       if (refusal != Refusal::none) return refusal;

@@ -11,6 +11,7 @@ namespace farfence::host {
 
 // One attempt to commit some extents: every one of them is granted all its copies, or none stays open.
 // A refusal is final only if it rests on fresh word from every donor that answers, even one thought down.
+// Reserved room was admitted with all its copies. So, like committed room, it makes do with two if it must.
 class Commitment {
  public:
   Commitment(ExtentMap& map, Grants& grants, Fleet& fleet, std::vector<Extent> extents, Claim claim);
@@ -27,6 +28,8 @@ class Commitment {
  private:
   static constexpr Duration kWaitForMoves = 250ms;
 
+  // After a refusal. Whether there is now less to ask for.
+  bool do_without_third(bool has_waited);
   void note_comings_and_goings();
   std::optional<channel::Refusal> judge(Budget& budget, Instant now);
   [[nodiscard]] bool choose_groups(Instant now);
@@ -41,6 +44,7 @@ class Commitment {
   Fleet& fleet_;
   std::vector<Extent> extents_;
   RoomClaim claim_;
+  size_t copies_ = map_.wanted();
   // These three count extents, from the first.
   size_t passed_ = 0;
   size_t opened_ = 0;

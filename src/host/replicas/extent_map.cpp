@@ -371,8 +371,8 @@ size_t ExtentMap::domains_of(const Copies& copies) const {
 }
 
 size_t ExtentMap::domains_for_write(Extent extent) const {
-  if (!committed(extent)) return wanted();
-  return states()[extent].makes_do ? kLeastCopies : std::clamp(domains_up_, kLeastCopies, wanted());
+  const size_t usual = committed(extent) ? std::clamp(domains_up_, kLeastCopies, wanted()) : wanted();
+  return states()[extent].makes_do ? kLeastCopies : usual;
 }
 
 void ExtentMap::make_do(Extent extent, bool makes_do) {

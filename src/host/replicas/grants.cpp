@@ -20,8 +20,6 @@ channel::Refusal Grants::place(Extent extent, const Copies& partners, PlacementR
   for (const Copy& copy : map_.copies(extent)) holders.push_back(copy.donor());
   request.holders = holders;
   request.is_new = !map_.committed(extent);
-  if (request.ceiling.millionths == wire::kFullCeiling && map_.wanted() == kLeastCopies)
-    request.spared_domain = fleet_.room.domain_needed_for_thirds();
   std::vector<DonorIndex> cut_off;
   for (const Copy& partner : partners) {
     request.other_domains.push_back(map_.view()[partner.donor()].domain);

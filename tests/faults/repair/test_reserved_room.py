@@ -66,6 +66,17 @@ def test_no_neighbour_takes_reserved_room_through_restarts_and_a_death(make_rig,
     rig.await_two_copies()
 
 
+def test_room_reserved_with_three_copies_is_granted_with_two_until_a_third_fits(make_rig):
+    rig = make_rig(donors=3, donor_mib=128)
+    service = start(rig, "service", reserve_room=ROOM, copies=3)
+    rig.kill("donor1")
+    await_down(rig, "donor1")
+    assert hold(service, PIECES) == PIECES
+    rig.await_problem("THIRD_COPY_MISSING")
+    rig.start_node("donor1", empty=True)
+    rig.wait_for(lambda status: rig.entry(status, "donor1").get("committed_bytes", 0) >= PIECES * 4 * MiB)
+
+
 def test_a_reservation_is_refused_unless_it_fits_and_can_be_changed(make_rig):
     rig = make_rig(donors=3, hosts=2, donor_mib=128)
     start(rig, "service")
