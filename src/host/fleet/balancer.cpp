@@ -10,15 +10,13 @@ Instant Balancer::tick(Instant now) {
   if (now < next_round_) return next_round_;
   next_round_ = now + kBalanceRound;
   moves_.clear();
-  last_was_in_vain_ = std::exchange(round_is_wanted_, false) && !claimed_;
   std::vector<Move> wanted = std::exchange(wanted_, {});
   std::erase_if(state_.groups, [](const std::weak_ptr<Group>& group) { return group.expired(); });
   if (!state_.watching) return next_round_;
   if (!repairs_.idle()) return next_round_;  // The last round's moves are among them.
   if (!repairs_.thirds.idle()) return next_round_;
   claimed_ = false;
-  round_is_wanted_ = !wanted.empty();
-  moves_ = round_is_wanted_ ? std::move(wanted) : plan(now);
+  moves_ = wanted.empty() ? plan(now) : std::move(wanted);
   std::ranges::shuffle(moves_, state_.random);
   moves_.resize(std::min(moves_.size(), kMovesPerRound));
   if (!moves_.empty()) {
@@ -32,7 +30,7 @@ bool Balancer::spread_room(Ceiling ceiling, size_t copies) {
   const std::lock_guard lock(state_.mutex);
   if (state_.some_host_repairs()) return false;
   wanted_ = moves_to_spread_room(state_.view, count_own_copies(), ceiling, copies);
-  return (!wanted_.empty() && !last_was_in_vain_) || (round_is_wanted_ && claimed_);
+  return !wanted_.empty();
 }
 
 std::vector<size_t> Balancer::count_own_copies() const {

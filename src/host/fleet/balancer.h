@@ -40,8 +40,6 @@ class Balancer {
   std::vector<Move> moves_;
   Instant next_round_{};
   std::vector<Move> wanted_;  // By a write, of the next round.
-  bool round_is_wanted_ = false;
-  bool last_was_in_vain_ = false;  // It was wanted, but no copy could move.
   std::map<DonorIndex, Instant> too_full_since_;
 };
 

@@ -161,14 +161,16 @@ void WriteRoom::note_refusal(Extent extent, Need& need, Instant now) {
     need.hopeless = now - need.since >= kPatienceWithOutage;
     return;
   }
-  if (need.refusal == Refusal::capacity && room_may_come(extent) &&
+  if (need.refusal == Refusal::capacity) need.awaits_moves |= ask_for_moves(extent);
+  if (need.refusal == Refusal::capacity && context_.fleet.room.is_short_by_an_outage() &&
       now - need.since < kPatienceWithOutage - kPatience) {
     need.refused_since = kNever;
     need.hopeless = false;
     return;
   }
   need.refused_since = std::min(need.refused_since, now);
-  if (now - need.refused_since >= kPatienceOfParent && relatives_.reclaim(extent)) {
+  const Duration patience_of_parent = need.awaits_moves ? kPatience : kPatienceOfParent;
+  if (now - need.refused_since >= patience_of_parent && relatives_.reclaim(extent)) {
     if (context_.run.on_refusal)
       context_.run.on_refusal(need.refusal, "cannot keep a child's memory apart: " + need.cause);
     need.refused_since = now;
@@ -176,11 +178,10 @@ void WriteRoom::note_refusal(Extent extent, Need& need, Instant now) {
   need.hopeless = now - need.refused_since >= kPatience;
 }
 
-bool WriteRoom::room_may_come(Extent extent) {
+bool WriteRoom::ask_for_moves(Extent extent) {
   Fleet& fleet = context_.fleet;
   const size_t copies = context_.map.shared(extent) ? 1 : context_.map.wanted();  // Those part one by one.
-  return fleet.balancer.spread_room(fleet.room.ceiling_if_even(charge_.claim()), copies) ||
-         fleet.room.is_short_by_an_outage();
+  return fleet.balancer.spread_room(fleet.room.ceiling_if_even(charge_.claim()), copies);
 }
 
 // Returns whether there was any.

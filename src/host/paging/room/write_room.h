@@ -48,6 +48,7 @@ class WriteRoom {
     Instant refused_since = kNever;  // Other than for an outage.
     channel::Refusal refusal{};      // The latest.
     std::string cause;
+    bool awaits_moves = false;
     bool hopeless = false;
   };
 
@@ -56,7 +57,8 @@ class WriteRoom {
   std::optional<channel::Refusal> ask(Instant now);
   void end(channel::Refusal verdict, const std::string& cause, Instant now);
   void note_refusal(Extent extent, Need& need, Instant now);
-  [[nodiscard]] bool room_may_come(Extent extent);
+  // Returns whether any may make its room.
+  bool ask_for_moves(Extent extent);
   bool give_back_unused();
   void release(Extent extent);
 
