@@ -22,12 +22,14 @@ add_test(NAME simulator.reserved.touch COMMAND simulator 6500000001 $<IF:$<BOOL:
 add_test(NAME simulator.forks COMMAND simulator 9000000001 $<IF:$<BOOL:${FARFENCE_FUZZ}>,3,20>)
 add_test(NAME simulator.forks.touch COMMAND simulator 9500000001 $<IF:$<BOOL:${FARFENCE_FUZZ}>,3,20>)
 add_test(NAME simulator.brim COMMAND simulator 12500000001 $<IF:$<BOOL:${FARFENCE_FUZZ}>,10,200>)
-# Rare situations: a pause before two deaths on full donors, and a death that fills one of three domains.
+# Rare situations: a pause before two deaths on full donors; a death that fills one of three domains; and a refused
+# fork that takes a waiting write's room back.
 add_test(NAME simulator.three.full COMMAND simulator 3000031315 1)
 add_test(NAME simulator.reserved.three COMMAND simulator 6000000540 1)
+add_test(NAME simulator.forks.refused COMMAND simulator 6500000105 1)
 set_tests_properties(simulator simulator.sieges simulator.forgers simulator.touch
   simulator.reserved simulator.reserved.touch simulator.forks simulator.forks.touch simulator.brim
   simulator.three simulator.three.sieges simulator.three.forgers simulator.three.full
-  simulator.reserved.three PROPERTIES LABELS unit)
+  simulator.reserved.three simulator.forks.refused PROPERTIES LABELS unit)
 
 farfence_fuzz_test(host_fuzz SOURCES host_fuzz.cpp LIBRARIES farfence_sim)

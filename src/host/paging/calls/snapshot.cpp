@@ -180,7 +180,12 @@ bool Snapshot::ask_for_clones(Budget& budget) {
 void Snapshot::ask_for_clones(Extent extent, Ceiling ceiling) {
   Replicas& child = *child_.replicas;
   const bool can_wait = context_.channel.on_touch.test(extent) && !context_.table.may_have_changed(extent);
-  if (can_wait && !context_.map.written(extent)) return context_.map.close(extent);
+  if (can_wait && !context_.map.written(extent)) {
+    const uint64_t before = context_.map.revision();
+    context_.map.close(extent);
+    revision_at_cloning_ += context_.map.revision() - before;  // Or it would pass for a donor's failure.
+    return;
+  }
   child.map.open(extent);
   child.map.groups().inherit(extent, context_.map.groups());
   if (can_wait) {
