@@ -83,8 +83,8 @@ std::optional<Refusal> Parting::part(Extent extent, Ceiling ceiling, Instant now
 // For all the copies that they lack.
 bool Parting::has_room_beside(Copies partners, Ceiling ceiling) const {
   const FleetView fleet = fleet_.view();  // The map's own has old loads.
-  for (DonorIndex donor = 0; donor < map_.view().size(); ++donor) {
-    const Copy copy{.ref = {.donor = donor}};
+  for (size_t donor = 0; donor < map_.view().size(); ++donor) {
+    const Copy copy{.ref = {.donor = static_cast<DonorIndex>(donor)}};
     if (fleet[donor].sound() && !fleet[donor].draining && has_room(fleet[donor], ceiling) &&
         !map_.shares_domain(copy, partners))
       partners.push_back(copy);
