@@ -38,12 +38,12 @@ Host daemons were killed over 1,100 times. A donor or domain was destroyed, dama
 
 | Find | Shown by |
 |---|---|
-| With `touch`, one donor's pause killed a child that fitted the fleet | Two runs, and then a direct case. [Fixed](commit-on-touch.md#a-pause-that-killed-a-child), except where parent and child need the fleet's last extents |
-| With groups and no fault, programs that fork many times a second get `ENOMEM` in a fleet with room. **Open** | 3 to 7 times in each of three runs of 20 s, on 20 donors of 400 MiB. With `touch` and two copies, status showed the fleet 18 to 47% full at those times. `fork` fails after 1.4 to 3.7 s, with `map` too. With `touch`, `mremap` fails within 10 ms, probably because `Parting` gives up on an extent that is not settled |
+| With `touch`, one donor's pause killed a child that fitted the fleet | Two runs, and then a direct case. [Fixed](commit-on-touch.md#a-pause-that-killed-a-child) |
+| With groups and no fault, programs that fork many times a second get `ENOMEM` in a fleet with room. [Fixed](groups.md#frequent-forks) | 3 to 7 times in each of three runs of 20 s, on 20 donors of 400 MiB. With `touch` and two copies, status showed the fleet 18 to 47% full at those times. `fork` fails after 1.4 to 3.7 s, with `map` too. With `touch`, `mremap` fails within 10 ms, probably because `Parting` gives up on an extent that is not settled |
 | The same programs were refused on five and eight donors | Two runs, which status showed up to 57 and 65% full. Their use swings fast, so the fleets may have been full between two looks |
 | With `touch`, a first write gets `SIGBUS` when its host is cut off for a minute, and later writes to a refused extent fail within a second | Both are meant. The manual now says so |
 | In a later pass, such a cut got a program killed, since it came back to the refused page | Once. That is as the manual says |
-| With three copies, a `fork` took 7.2 s after the last fault had ended | Once, in that pass, at a load of 118. The cause was not found |
+| With three copies, a `fork` took 7.2 s after the last fault had ended | Once, in that pass, at a load of 118. The cause was not found. That run had `touch` and was short of room, which fits [a loop](groups.md#frequent-forks) that is fixed since |
 | Stalls of 1 to 2.2 s with no fault | Those that were looked at began in a run's first two seconds, at a load over 140, when donors were probably still taking their memory |
 
 The checker was wrong too. After a read into a lost page had failed, the recorder left that page in its pipe, and reported 440 wrong reads: the first bore the failed write's stamp.

@@ -67,3 +67,8 @@ An independent check paused one of four donors for 8 s, while a parent rewrote w
 A parent now first waits out an outage, as any write does. Waiting only while the donor was away was not enough, since it comes back empty and copies must move to it.
 With donors of 128 MiB, heaps of 72 and 76 MiB were killed before and live now. One of 80 MiB, which fills that fleet to its last extents, was still killed even after a minute.
 So long a wait after the return also broke the simulator's bound on recovery, and it is 10 s.
+
+The balancer ignores gaps of three extents, so the last room could stay on one donor, or make up for others that were past the ceiling. A refused write now asks for moves, if an evenly filled fleet would have its room, and a parent then waits 5 s in place of one.
+The heap of 80 MiB lived in five runs of five. The simulator's seeds from 12500000001 stage the same: 3 of 200 had a refusal before, and none of 800 has now.
+Waiting a minute for those moves broke the bound on recovery again. In a fleet that was truly full, the last slot presumably went from donor to donor.
+A host moves only eight copies a second, and no shared ones. So a large fleet that is full to its last extents may need longer than the parent waits.

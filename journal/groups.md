@@ -57,6 +57,26 @@ If one donor of a pair dies, the other is the only source for what they shared. 
 Faster moves would only shorten that risk, and a refusal would break programs that run today. So a parent whose pair has ten groups' worth first moves one of its copies, as it does when a donor lacks room.
 By arithmetic, 176 GiB then take 3.4 minutes at 25 Gbit/s, and every tenth `fork` of 16 GiB waits about 20 s while the children live.
 
+## Frequent forks
+
+[A check](check-0.6-copies-and-room.md) got `ENOMEM` from `fork` and `mremap` in a fleet that was under half full. The simulator's seeds from 9000000001 and 9500000001 now have up to ten relatives on fifteen small donors, and allow no refusal.
+
+A fork moved just enough copies for its clones to fit. Nothing held that room, and its relatives fill those very donors first. After eight such losses it gave up.
+
+| A fork that has lost its room | Seeds with a refusal |
+|---|--:|
+| Makes the same room again | 28 of 60 |
+| Leaves the donors that refused, for the group's other ones. Not kept: those were nearly full too | 2 of 120 |
+| Leaves every donor that would be past halfway from the mean to the ceiling, for new ones. Chosen | 0 of 90 |
+
+With the last, 6,050 forks were refused by a donor once, 2,636 twice, 213 three times, 16 four times, and none more often. The first attempt still moves as little as it can, so a lone fork costs what it did.
+A fork that has to try again moves more, and spreads its group over more donors. That was not measured. Holding the room in the host's own books was not built, since it would not stop other hosts.
+
+`mremap` had other causes, which the last two rows have mended too. A shared extent whose donor had no room was refused if it was already moving, after two refused moves, or by stale loads.
+It now waits for the move, tries every donor, and hears them afresh.
+
+Seed 6500000105 then showed a fork that never ended. It closed an unwritten extent, and took that change for a donor's failure, so it made no room and counted no refusal. A waiting write opened the extent again each time.
+
 ## Details that mattered
 
 - **Room without a partner.** One process would fill pair after pair, and leave the ninth donor empty. So a domain with over half the room gets a copy of every new extent. A property test shows that this fills all that any placement could.

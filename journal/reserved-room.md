@@ -23,11 +23,25 @@ Only the last was built.
 
 ## Checks
 
-The simulator's seeds from 6000000001 and 6500000001 reserve room while neighbours fill the donors, nodes restart and a donor dies. With the ceiling left as it was, 7 of 30 refuse reserved room. As built, one of 1,120 does: the first case below.
+The simulator's seeds from 6000000001 and 6500000001 reserve room while neighbours fill the donors, nodes restart and a donor dies. With the ceiling left as it was, 7 of 30 refuse reserved room. As first built, one of 1,120 did: the case below.
+
+## Three copies in three domains
+
+In seed 6000000540 a domain lost one of its two donors, and repairs filled the other. A run with three copies was then refused its reserved room. These are the 215 seeds up to 6000008000 that have such runs, three domains and more donors.
+
+| Design | Reservations held | Later refused |
+|---|--:|--:|
+| As it was | 102 | 7 |
+| Repairs of second copies avoid the fullest domain | 102 | 6 |
+| Each domain also keeps room for its own loss (`3817b6e2`) | 67 | 2 |
+| Reserved room is granted with two copies if no third fits. Chosen | 102 | 0 |
+
+Keeping room failed where neighbours took it while the reservation was spent, and cannot help a domain of one donor. It would also let one small donor lower every host's ceiling.
+The reservation is still refused unless three domains can hold it. After that it is treated as if it had been committed then: it goes on at two, status says so, and repair brings the third.
 
 ## What is left
 
-- The fleet keeps no room in each domain for third copies. In seed 6000000540 a run with three copies in three domains loses one of a domain's two donors, and is then refused reserved room. The other donor there appears to have been filled by repairs.
+- A `fork` still needs all three copies, reserved or not. So does a write to an extent that relatives share.
 - A neighbour's ceiling rests on loads that may be 6 s old. If a reservation is made and spent within that time, on donors that were already past the lowered ceiling, the neighbour can take a little of the room kept for repair.
 - Ceilings are the same part of every donor, so a reservation can hold back up to one more extent on each.
 - Holders are named by heartbeats, so another host's are up to 2 s old, and only its largest run is known.

@@ -39,6 +39,7 @@ The child gets a userfaultfd, registers its arena, and then drops all other page
 ## What the simulator found
 
 If both donors lose a page that is resident and clean, repair makes it dirty. Under the hold it cannot, while the second snapshot waits for repair. Two of 1,500 seeds hung there. The snapshot is now refused, so that child is killed, and its parent keeps the page.
+A recorded check met this once on real daemons, with two donors destroyed as the daemon was killed. The message blamed donors out of reach, and now names the lost pages.
 
 ## Cost
 

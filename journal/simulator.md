@@ -86,6 +86,16 @@ Three more came with the model of discards and with pages shown from the outbox.
 caught by 105 seeds, a daemon that ignores the process's turn by 36, and a shown page taken for clean after a restart by 1.
 That last is thin, so programs now read what they have just protected, which makes it 8. A fault test stages it too.
 
+Five more concern `--commit touch`, with 300 seeds, and three copies, with 200.
+
+| Bug | Seeds that catch it |
+|---|--:|
+| Zeros are mapped writable before they have room | 241 |
+| A fork shares an extent that has dirty pages | 20 |
+| A write goes on at two copies though a third place could be had | 1, and 5 since the copies are also counted during the pause |
+| Donors keep two copies of every extent | 11 |
+| A host that has two copies gives up a third that it cannot reach | 36 |
+
 Removing only the host's version check was caught by none of the 500. Donors refuse to send an old version, so it
 takes a stale reply that arrives during a later read of the same page.
 

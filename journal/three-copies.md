@@ -12,7 +12,8 @@ So an extent makes do with two only after a refused placement, or while just two
 
 **Donors read the count in the ticket's lowest bit.** Migration leaves no odd ticket in a store, so neither the store nor any message needed a field. Heartbeats count missing thirds apart. With one count, a host that has no third domain would have passed for stalled for ever, and stopped every host's balancing.
 
-**Second copies come first in three places.** Thirds have their own bound on jobs, since donors make them wait. They have a rank of their own on the donors. And they get the room that is kept for repair only while no host lacks a second.
+**Second copies come first in three places.** Thirds have their own bound on jobs, since donors make them wait. They have a rank of their own on the donors. And while any host lacks a second, they get the room that is kept for repair only if the donors in reach can hold every copy.
+At first they got none of it then. In seed 3000031315 one donor's pause so left writes at two copies beside free room, and two deaths lost them. That room is kept for all of a lost donor's copies, third ones included.
 
 **`farfence_attach` passes its options' size.** The struct had only padding left, which an old program may fill with anything. The old symbol reads the old fields.
 
@@ -55,8 +56,7 @@ At full size the last would be about 190 s, which was not run. The largest group
 
 ## Left
 
-- No room is kept for third copies, and status's `repairable_loss` speaks only of second ones.
+- In just three domains, [no room is kept](reserved-room.md#three-copies-in-three-domains) in each for its own third copies, and status's `repairable_loss` speaks only of second ones.
 - `drain` checks that third copies fit in all, not that the room is in the right domains. If it is not, the drain waits, and nothing is given up.
-- While any host lacks a second copy, a write whose only third place is a donor at the latency class's ceiling goes on at two. The simulator lost such pages once, with one donor paused and two more destroyed. It now waits out the pause on donors that full.
 - A third rescue has the same rank as a second.
 - Services' p99 beside three-copy writers was not measured.
