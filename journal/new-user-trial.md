@@ -31,6 +31,8 @@ The second could not be repeated there, through a fault in its script. So the fo
 - It named a lone job as the cause of its own waits, and advised a reservation for a scan that had ended.
 - A refused allocation of 3 GiB said that the program had "written only 0 B of the 0 B that it holds, so try `--commit touch`".
 
+The commands were then changed for each of these, except that the slowdown still assumes usual miss times. This reader did not repeat the trial afterwards.
+
 ## What stopped the reader in the manual
 
 | Obstacle | Change |
