@@ -17,6 +17,7 @@
 #include "base/geometry.h"
 #include "base/text.h"
 #include "channel/growth.h"
+#include "channel/pause.h"
 #include "channel/removals.h"
 #include "channel/striping.h"
 
@@ -313,6 +314,7 @@ struct Channel {
   alignas(kPartBytes) Mailbox mailbox;
   alignas(kPartBytes) Drops drops;
   alignas(kPartBytes) Holds holds;
+  alignas(kPartBytes) Pause pause;
   alignas(kPartBytes) Removals removals;
   alignas(kPartBytes) Hints hints;
   alignas(kPartBytes) Previews previews;

@@ -117,5 +117,6 @@ farfence_unit_test(refusal_log_test SOURCES daemon/refusal_log_test.cpp LIBRARIE
 farfence_unit_test(ended_counts_test SOURCES daemon/processes/ended_counts_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(memory_cgroups_test SOURCES daemon/processes/memory_cgroups_test.cpp daemon/processes/owners_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(spin_allowance_test SOURCES daemon/arena/crowding_test.cpp daemon/arena/spin_allowance_test.cpp LIBRARIES farfence_host)
+farfence_unit_test(paused_threads_test SOURCES daemon/arena/paused_threads_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(waits_test SOURCES daemon/arena/report_delay_test.cpp paging/run_waits_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(tender_test SOURCES daemon/processes/tender_test.cpp LIBRARIES farfence_host)

@@ -74,7 +74,9 @@ void Assistants::start_one() {
   const WordLock lock(starting_);
   const auto index =
       static_cast<uint32_t>(std::find(thread_ids_.begin(), thread_ids_.end(), 0U) - thread_ids_.begin());
-  if (index == kMost || stopped_ || may_have_new_filter() || !remover_.prepare_for(index + 1)) return;
+  if (index == kMost || stopped_ || channel_->pause.wanted || may_have_new_filter() ||
+      !remover_.prepare_for(index + 1))
+    return;
   thread_ids_[index] = kStarting;
   const long thread =
       start_thread(clone_flags_, stacks_[index].end(), thread_ids_[index], assist, this, index + 1);
@@ -114,7 +116,8 @@ void Assistants::carry_out(uint32_t order, uint32_t evictor) {
   ring_doorbell(doorbell_);
 }
 
-// It never spins, since a running thread is interrupted for each of the others' flushes.
+// It never spins, since a running thread is interrupted for each of the others' flushes. For that reason it
+// also ends once the process pauses.
 void Assistants::assist(Assistants* self, uint32_t evictor) {
   sys(SYS_prctl, PR_SET_NAME, "farfence-assist");
   channel::Channel& channel = *self->channel_;
@@ -123,7 +126,7 @@ void Assistants::assist(Assistants* self, uint32_t evictor) {
     worked = 0;
     for (const uint64_t end = __rdtsc() + kPeriodTicks; __rdtsc() < end;) {
       const uint32_t bell = channel.evictor_bell;
-      if (self->dismissed_) break;
+      if (self->dismissed_ || channel.pause.wanted) break;
       if (const std::optional<uint32_t> order = self->claim_order()) {
         const uint64_t began = __rdtsc();
         self->carry_out(*order, evictor);

@@ -163,6 +163,7 @@ MaybeFailure Evictor::join_daemon() {
   const uint32_t own_filters = count_own_filters();
   // This takes about as long as the daemon does to answer.
   if (auto failure = remover_.open(ready_.arena_address, userfaults_, own_filters)) return failure;
+  remover_.pauses().open(ready_.doorbell);
   follower_.open();
   assistants_.open(*channel_, ready_.doorbell, clone_flags_);
   if (auto failure = try_later_calls()) return failure;

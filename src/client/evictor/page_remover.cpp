@@ -110,33 +110,39 @@ bool PageRemover::prepare_for(uint32_t evictor) {
 }
 
 void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, uint32_t evictor) {
-  const uint64_t began = __rdtsc();
   Drops drops;
+  Pages remaining = order.pages;
+  const auto steps = std::span(order.steps).first(order.step_count);
+  if (!steps.empty() && steps[0].action == Action::discard) {
+    const PageRange pages = steps[0].pages;
+    return as_ordered(channel.removals, removing_, pages,
+                      [&] { empty_or_trap(address_of(pages.first), bytes_of(pages.count)); });
+  }
   const size_t first = evictor * kPlacesEach;
   size_t end = first;
-  Pages remaining = order.pages;
-  for (const channel::Step& step : std::span(order.steps).first(order.step_count)) {
-    const uintptr_t address = address_of(step.pages.first);
-    const size_t bytes = bytes_of(step.pages.count);
-    if (step.action == Action::discard)
-      return as_ordered(channel.removals, removing_, step.pages, [&] { empty_or_trap(address, bytes); });
-
-    const Pages pages = remaining.first(step.pages.count);
-    remaining = remaining.subspan(pages.size());
-    if (step.action == Action::drop) {
-      drops.ranges[drops.count] = {reinterpret_cast<void*>(address), bytes};
-      drops.outcomes[drops.count++] = pages.data();
-      continue;
+  {
+    Pauses::Moves moves(pauses_, channel.pause,
+                        std::ranges::count(steps, Action::move, &channel::Step::action));
+    const uint64_t began = __rdtsc();
+    for (const channel::Step& step : steps) {
+      const Pages pages = remaining.first(step.pages.count);
+      remaining = remaining.subspan(pages.size());
+      if (step.action == Action::drop) {
+        drops.ranges[drops.count] = {reinterpret_cast<void*>(address_of(step.pages.first)),
+                                     bytes_of(pages.size())};
+        drops.outcomes[drops.count++] = pages.data();
+        continue;
+      }
+      if (step.action != Action::move || !userfaults_->are_tied()) {
+        report(pages, Outcome::stayed);
+        continue;
+      }
+      for (uint32_t i = 0; i < pages.size(); ++i) staged_[end + i] = {step.pages.first + i, &pages[i], false};
+      moves.time(step.pages.count, [&] { move(step.pages.first, end, pages); });
+      end += pages.size();
     }
-    if (step.action != Action::move || !userfaults_->are_tied()) {
-      report(pages, Outcome::stayed);
-      continue;
-    }
-    for (uint32_t i = 0; i < pages.size(); ++i) staged_[end + i] = {step.pages.first + i, &pages[i], false};
-    move(step.pages.first, end, pages);
-    end += pages.size();
+    if (end != first) settle(first, end, moves.in_pause() ? 0 : __rdtsc() - began);
   }
-  if (end != first) settle(first, end, __rdtsc() - began);
   Departure::settle(evictor);
   for (size_t i = first; i < end; ++i) {
     const channel::OrderedPage& page = *staged_[i].ordered;
@@ -147,10 +153,12 @@ void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, ui
 }
 
 // Nothing new can take hold of a page that has moved. After this, nothing old writes to one that is gone.
-void PageRemover::settle(size_t first, size_t end, uint64_t ticks_of_moves) {
+void PageRemover::settle(size_t first, size_t end, uint64_t patience) {
   // If the wait fails, the test finds such a write too.
-  const bool waited = outside_writes_.await(staged_at(first), kPartBytes, ticks_of_moves);
-  if (waited && !kernel_held_pages_.are_possible()) return;
+  const bool waited = outside_writes_.await(staged_at(first), kPartBytes, patience);
+  const bool must_test = !waited || kernel_held_pages_.are_possible();
+  pauses_.set_slow_orders(must_test);
+  if (!must_test) return;
   // The first test is of the whole part, which thereby stays one mapping.
   if (KernelHeldPages::any_among(staged_at(first), kPartBytes) != Answer::no) return_held(first, end);
 }

@@ -7,6 +7,7 @@
 #include "client/evictor/held/kernel_held_pages.h"
 #include "client/evictor/held/outside_writes.h"
 #include "client/evictor/page_marks.h"
+#include "client/evictor/pauses.h"
 #include "client/evictor/userfaults.h"
 #include "client/os/move_pages.h"
 
@@ -27,6 +28,7 @@ class PageRemover {
   // Fills in the outcomes and the outbox, and leaves `done` to the caller.
   void carry_out(channel::Channel& channel, channel::Order& order, uint32_t evictor);
 
+  Pauses& pauses() { return pauses_; }
   [[nodiscard]] long own_pidfd() const { return own_pidfd_; }
   [[nodiscard]] uintptr_t staged_at(size_t index) const { return staging_ + (index * kPageBytes); }
 
@@ -76,7 +78,7 @@ class PageRemover {
   [[nodiscard]] bool copy_out(PageRange pages, uintptr_t staged) const;
   [[nodiscard]] bool read_page(uintptr_t to, uintptr_t from) const;
   long set_write_protection(PageRange pages, uint64_t mode) const;
-  void settle(size_t first, size_t end, uint64_t ticks_of_moves);
+  void settle(size_t first, size_t end, uint64_t patience);
   void return_held(size_t first, size_t end);
 
   uintptr_t arena_ = 0;
@@ -89,6 +91,7 @@ class PageRemover {
   PageMarks read_only_pages_;
   KernelHeldPages kernel_held_pages_;
   OutsideWrites outside_writes_;
+  Pauses pauses_;
   Word removing_ = 0;                   // The channel names one ordered removal at a time.
   std::array<Staged, kPlaces> staged_;  // By place in the staging area.
 };

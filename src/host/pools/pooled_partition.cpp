@@ -74,8 +74,9 @@ void PooledPartition::serve_faults(Lane& lane, Stripes signalled, Instant now) {
 
 Instant PooledPartition::Side::due() const {
   const Jobs jobs = owner_.jobs_;
-  return std::min(job_ == jobs.faults ? owner_.partition_->demand_due() : kNever,
-                  job_ == jobs.upkeep ? owner_.partition_->upkeep_due() : kNever);
+  return std::min(
+      job_ == jobs.faults ? owner_.partition_->demand_due() : kNever,
+      job_ == jobs.upkeep ? std::min(owner_.partition_->upkeep_due(), owner_.source_->upkeep_due()) : kNever);
 }
 
 void PooledPartition::Side::count_visit(Duration time, Instant now) {

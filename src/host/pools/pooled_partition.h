@@ -14,6 +14,7 @@ class FaultSource {
   virtual Stripes read_faults(std::vector<Fault>& faults, Stripes signalled, Instant now) = 0;
   // Its own slow work, at each turn in the bulk pool.
   virtual void maintain(Instant /*now*/) {}
+  [[nodiscard]] virtual Instant upkeep_due() const { return kNever; }
   // Changes whenever there is a fault or hint that raises no signal.
   [[nodiscard]] virtual uint64_t hint_mark() const = 0;
   virtual void set_watched(bool watched) = 0;

@@ -6,15 +6,16 @@
 #include <bit>
 
 #include "base/time.h"
+#include "channel/pause.h"
 
 namespace farfence::host {
 
 // Whether a process's threads would leave cores for the workers, if each spun through its misses, and would
-// not make its TLB flushes too slow. Safe for any thread.
+// not make its TLB flushes too slow. A crowd that sleeps instead may pause. Safe for any thread.
 class Crowding {
  public:
-  Crowding(unsigned cores, const std::atomic<uint32_t>& assistants)
-      : cores_(cores), assistants_(assistants) {}
+  Crowding(unsigned cores, const std::atomic<uint32_t>& assistants, channel::Pause& pause)
+      : cores_(cores), assistants_(assistants), pause_(pause) {}
 
   void note_fault(int tid, Instant now) {
     faults_.fetch_add(1, std::memory_order_relaxed);
@@ -42,17 +43,22 @@ class Crowding {
     const double rate = faults_.exchange(0) / to_seconds(length);
     const double spinners = std::min(threads, rate * to_seconds(kSpinForEachFault));
     if (assistants_ < kManyAssistants) few_assistants_at_ = now;
-    const bool slows_flushes =
-        now - few_assistants_at_.load() > kMemory && threads > kMostSpinnersAmongFlushes;
-    if (slows_flushes || spinners + rate * to_seconds(kWorkForEachFault) > cores_)
+    const uint32_t edges = pause_.edges;
+    const bool keeps_flushing =
+        pause_edges_.exchange(edges) != edges || now - few_assistants_at_.load() > kMemory;
+    const bool many = threads > kMostSpinnersAmongFlushes;
+    if ((keeps_flushing && many) || spinners + rate * to_seconds(kWorkForEachFault) > cores_)
       crowded_until_ = now + kMemory;
+    if (const bool allowed = many && !fits(now); pause_.allowed != allowed) pause_.allowed = allowed;
   }
 
   const unsigned cores_;
   const std::atomic<uint32_t>& assistants_;
+  channel::Pause& pause_;
   std::atomic<Instant> since_{};
   std::atomic<Instant> few_assistants_at_{};  // Any hitch may start some, which soon end.
   std::atomic<Instant> crowded_until_{};
+  std::atomic<uint32_t> pause_edges_ = 0;
   std::atomic<unsigned> faults_ = 0;
   std::array<std::atomic<uint64_t>, 4> threads_{};  // A bit for each that has faulted in this window.
 };

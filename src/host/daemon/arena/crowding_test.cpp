@@ -10,13 +10,15 @@ class OnTwentyFourCores : public testing::Test {
   bool fits(int threads, int faults_per_second) {
     for (int fault = 0; fault < faults_per_second / 4; ++fault) {
       now += Duration(1s) / faults_per_second;
+      if (pause.wanted) ++pause.edges;
       crowding.note_fault(5000 + fault % threads, now);
     }
     return crowding.fits(now);
   }
 
   std::atomic<uint32_t> assistants = 0;
-  Crowding crowding{24, assistants};
+  channel::Pause pause{};
+  Crowding crowding{24, assistants, pause};
   Instant now{1h};
 };
 
@@ -35,6 +37,22 @@ TEST_F(OnTwentyFourCores, OnlyAFewThreadsFitWhileEvictionKeepsFlushing) {
   assistants = 3;
   EXPECT_FALSE(fits(16, 90'000));
   EXPECT_TRUE(fits(8, 90'000));
+}
+
+TEST_F(OnTwentyFourCores, OnlyACrowdThatSleepsMayPauseAndItSleepsForAsLongAsItDoes) {
+  fits(16, 90'000);
+  EXPECT_FALSE(pause.allowed);
+  assistants = 3;
+  fits(8, 90'000);
+  EXPECT_FALSE(pause.allowed);
+  fits(16, 90'000);
+  EXPECT_TRUE(pause.allowed);
+  assistants = 0;
+  pause.wanted = true;
+  EXPECT_FALSE(fits(16, 90'000));
+  pause.wanted = false;
+  EXPECT_TRUE(fits(16, 90'000));
+  EXPECT_FALSE(pause.allowed);
 }
 
 }  // namespace

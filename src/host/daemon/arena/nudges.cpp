@@ -67,7 +67,7 @@ unsigned host_cores() {
 }  // namespace
 
 Nudges::Nudges(channel::Channel& channel, uint64_t arena_address)
-    : channel_(channel), arena_(arena_address), crowding_(host_cores(), channel.assistants) {}
+    : channel_(channel), arena_(arena_address), crowding_(host_cores(), channel.assistants, channel.pause) {}
 
 uint64_t Nudges::head_of(size_t index) const {
   return __atomic_load_n(&reinterpret_cast<const perf_event_mmap_page*>(ring(index))->data_head,
@@ -167,9 +167,9 @@ void Nudges::unmute(Counter& counter, Instant now) {
 }
 
 void Nudges::on_sleeping_fault(int tid, Instant now) {
-  if (!watched_ || tid == 0) return;
+  if (tid == 0) return;
   crowding_.note_fault(tid, now);
-  if (!crowding_.fits(now)) return;
+  if (!watched_ || !crowding_.fits(now)) return;
   const std::unique_lock lock(mutex_, std::try_to_lock);  // The thread's next fault will do as well.
   if (!lock || !watched_) return;
   const auto& threads = channel_.nudges.threads;

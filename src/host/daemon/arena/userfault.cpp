@@ -76,7 +76,7 @@ PageRange Userfault::first_band(PageRange pages) const {
   return channel::first_band(pages, [&](Extent extent) { return stripe_of(extent); });
 }
 
-void Userfault::set_channel(channel::Channel* channel) {
+void Userfault::set_channel(channel::Channel* channel, std::function<void()> on_due) {
   striping_ = channel != nullptr ? &channel->striping : nullptr;
   const std::vector<Stripe> inherited = std::exchange(inherited_bands_, {});
   for (Extent extent = 0; channel != nullptr && extent < inherited.size(); ++extent) {
@@ -84,6 +84,8 @@ void Userfault::set_channel(channel::Channel* channel) {
       channel->striping.of_extent[extent].store(stripe, std::memory_order_relaxed);
   }
   previews_ = channel != nullptr ? &channel->previews : nullptr;
+  paused_.reset();
+  if (channel != nullptr) paused_.emplace(channel->pause, std::move(on_due));
   removals_.reset();
   if (channel != nullptr && channel->removals.reported) removals_.emplace(channel->removals, arena_);
 }
@@ -239,7 +241,17 @@ AddressSpace::Installed Userfault::install(PageRange pages, const std::byte* con
   const RemovalWatch::Leave leave = removals_ ? removals_->leave_to_map() : RemovalWatch::Leave();
   if (half_forked_ || (removals_ && !leave)) return {.stop = Stop::refused};
   if (previews_ != nullptr && pages.count == 1) give_previews(*previews_, pages.first, contents);
-  return copy_in(pages, contents, writable ? 0 : UFFDIO_COPY_MODE_WP);
+  const std::optional<uint32_t> pause = current_pause();
+  const Installed installed = copy_in(
+      pages, contents, (writable ? 0 : UFFDIO_COPY_MODE_WP) | (pause ? UFFDIO_COPY_MODE_DONTWAKE : 0));
+  if (pause && installed.pages != 0) paused_->add({pages.first, installed.pages}, *pause);
+  return installed;
+}
+
+void Userfault::wake_paused_threads(Instant now, absl::FunctionRef<void()> call_for_help) {
+  std::optional<PageRange> pages = paused_ ? paused_->take(now) : std::nullopt;
+  if (pages && paused_->due() != kNever) call_for_help();
+  for (; pages; pages = paused_->take(now)) wake(*pages);
 }
 
 AddressSpace::Installed Userfault::copy_in(PageRange pages, const std::byte* contents, uint64_t mode) {
@@ -271,13 +283,19 @@ int Userfault::set_protection(PageRange pages, uint64_t mode) const {
 
 // In one call, whatever the stripes, so that a refusal has changed no page.
 bool Userfault::unprotect(PageRange pages) {
-  const int error = half_forked_ ? EAGAIN : set_protection(pages, 0);
+  const std::optional<uint32_t> pause = current_pause();
+  const int error =
+      half_forked_ ? EAGAIN : set_protection(pages, pause ? UFFDIO_WRITEPROTECT_MODE_DONTWAKE : 0);
   if (error == EAGAIN) {
     held_back_ = true;
     return false;
   }
   // After an error the mapping is gone, as the thread will find.
-  if (error != 0 || first_band(pages).count != pages.count) wake(pages);
+  if (pause) {
+    paused_->add(pages, *pause);
+  } else if (error != 0 || first_band(pages).count != pages.count) {
+    wake(pages);
+  }
   return true;
 }
 

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "base/fd.h"
+#include "host/daemon/arena/paused_threads.h"
 #include "host/daemon/arena/removal_watch.h"
 #include "host/paging/process.h"
 
@@ -36,8 +39,8 @@ class Userfault final : public AddressSpace {
   // For a child of fork, while its parent waits for it. Its channel then starts with them.
   void inherit_bands(const Userfault& parent);
 
-  // While no worker visits.
-  void set_channel(channel::Channel* channel);
+  // While no worker visits. `on_due` is called whenever `paused_threads_due` has come nearer.
+  void set_channel(channel::Channel* channel, std::function<void()> on_due = {});
   void set_fork_handler(ForkHandler handler) { on_fork_ = std::move(handler); }
 
   [[nodiscard]] int fd(Stripe stripe = 0) const { return descriptors_[stripe].get(); }
@@ -55,6 +58,11 @@ class Userfault final : public AddressSpace {
   // Appends a few faults from these stripes, gives forks to the handler, and returns those that may have
   // more. It blocks if the client has cleared O_NONBLOCK; a descriptor made by fork refuses RWF_NOWAIT.
   StripeSet read_reports(std::vector<Fault>& faults, StripeSet stripes);
+
+  // Wakes the threads whose pause is over, if any. It first calls for other workers to help, if there are
+  // more.
+  void wake_paused_threads(Instant now, absl::FunctionRef<void()> call_for_help);
+  [[nodiscard]] Instant paused_threads_due() const { return paused_ ? paused_->due() : kNever; }
 
   // From then on no page is mapped, and the process must be killed.
   [[nodiscard]] bool saw_unordered_removal() const { return removals_ && removals_->saw_unordered(); }
@@ -81,6 +89,9 @@ class Userfault final : public AddressSpace {
   [[nodiscard]] PageRange first_band(PageRange pages) const;
   [[nodiscard]] int set_protection(PageRange pages, uint64_t mode) const;
   Installed copy_in(PageRange pages, const std::byte* contents, uint64_t mode);
+  [[nodiscard]] std::optional<uint32_t> current_pause() const {
+    return paused_ ? paused_->current_pause() : std::nullopt;
+  }
   bool read_pagemap(const Fd& pagemap, Page first, std::span<uint64_t> entries) const;
   // Adds those that are in swap or migrating, and are no mere marks.
   bool list_swapped(const Fd& pagemap, PageRange pages, std::vector<ResidentRun>& runs) const;
@@ -96,6 +107,7 @@ class Userfault final : public AddressSpace {
   std::vector<Stripe> inherited_bands_;  // By extent.
   channel::Previews* previews_ = nullptr;
   std::optional<RemovalWatch> removals_;
+  std::optional<PausedThreads> paused_;
   alignas(64) std::atomic<Stripe> next_to_read_ = 0;
 };
 

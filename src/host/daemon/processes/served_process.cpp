@@ -13,7 +13,7 @@ namespace farfence::host {
 ServedProcess::ServedProcess(HostServices& host, Origin origin)
     : host_(host), origin_(std::move(origin)), ended_(!origin_.taking_over) {
   origin_.link.channel().ends.daemon = channel::kFeatures;
-  origin_.arena->set_channel(&origin_.link.channel());
+  origin_.arena->set_channel(&origin_.link.channel(), [this] { wake_for_upkeep(); });
   origin_.arena->set_fork_handler(std::bind_front(&ServedProcess::on_fork, this));
 }
 
@@ -163,6 +163,7 @@ std::optional<Nursery::Birth> ServedProcess::bequeath(uint64_t ticket) {
 }
 
 Stripes ServedProcess::read_faults(std::vector<Fault>& faults, Stripes signalled, Instant now) {
+  wake_paused_threads(now);
   const Stripes more = origin_.arena->read_reports(faults, static_cast<StripeSet>(signalled));
   if (origin_.arena->saw_unordered_removal()) {
     partition_->kill(
@@ -183,13 +184,21 @@ Stripes ServedProcess::read_faults(std::vector<Fault>& faults, Stripes signalled
   return more;
 }
 
+void ServedProcess::wake_paused_threads(Instant now) {
+  origin_.arena->wake_paused_threads(now, [&] { wake_for_faults(); });
+}
+
 void ServedProcess::maintain(Instant now) {
+  wake_paused_threads(now);
   if (pid_ != 0) answer_offer_of_stripes();
   if (pid_ != 0) nudges_.maintain(pid_, now);
   if (!origin_.link.channel().holds.forking) give_up_early_child();
 }
 
-uint64_t ServedProcess::hint_mark() const { return origin_.link.channel().hints.claimed + nudges_.mark(); }
+uint64_t ServedProcess::hint_mark() const {
+  const channel::Channel& channel = origin_.link.channel();
+  return uint64_t{channel.hints.claimed} + channel.pause.edges + nudges_.mark();
+}
 
 void ServedProcess::set_watched(bool watched) {
   origin_.link.channel().hints.polling = watched ? 1 : 0;

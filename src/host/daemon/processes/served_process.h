@@ -89,6 +89,7 @@ class ServedProcess final : private Surroundings, private FaultSource {
   ServedProcess(HostServices& host, Origin origin);
   void on_fork(Stripe stripe, Fd childs, uint64_t ticket);
   void answer_offer_of_stripes();
+  void wake_paused_threads(Instant now);
   void listen_to(StripeSet stripes);  // Needs `listening_`.
 
   std::shared_ptr<Userfault> take_early_child();
@@ -96,6 +97,7 @@ class ServedProcess final : private Surroundings, private FaultSource {
 
   Stripes read_faults(std::vector<Fault>& faults, Stripes signalled, Instant now) override;
   void maintain(Instant now) override;
+  [[nodiscard]] Instant upkeep_due() const override { return origin_.arena->paused_threads_due(); }
   [[nodiscard]] uint64_t hint_mark() const override;
   void set_watched(bool watched) override;
   void signal_faults(const Pool& pool) override;

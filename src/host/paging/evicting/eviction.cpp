@@ -34,6 +34,8 @@ constexpr uint64_t kLargestBatch = 128;        // That an order waits for.
 constexpr Duration kPressureLasts = 200ms;     // After a fault has waited for a frame, batches are smaller.
 constexpr unsigned kMostScatteredSteps = 160;  // Keeps the lock's hold short.
 constexpr uint64_t kLeastToOverlap = 16;       // Pages that are worth an order beside another.
+// Stopping and waking the threads takes as long as a hundred moves in a pause do: see channel/pause.h.
+constexpr unsigned kStepsForPause = 384;
 
 }  // namespace
 
@@ -169,9 +171,10 @@ int64_t Eviction::frames_until_due(Instant now) const {
   if (outbox_.expected(now) > channel::kOutboxSlots * 3 / 4) return kLargestBatch;
   // Each order costs several wake-ups. But a service with a small quota needs what is left of its slack.
   const uint64_t smallest = context_.run.latency_class ? 0 : eviction_slack(0) / 2;
-  const uint64_t parts = now < pressed_until_ ? 8 : 4;
+  const uint64_t parts = pausing() ? 2 : now < pressed_until_ ? 8 : 4;
+  const uint64_t largest = pausing() ? kStepsForPause : kLargestBatch;
   const uint64_t batch =
-      std::clamp(std::min(frames_to_keep_free(), unreserved_frames()) / parts, smallest, kLargestBatch);
+      std::clamp(std::min(frames_to_keep_free(), unreserved_frames()) / parts, smallest, largest);
   const int64_t attainable = std::min(shortfall(now), static_cast<int64_t>(spare_pages()));
   return static_cast<int64_t>(busy() ? std::max(batch, kLeastToOverlap) : batch) - attainable;
 }
@@ -287,12 +290,15 @@ void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
   const bool shared_first = copies_in_turn_ >= kBlockPages;
   const InheritedPages& inherited = context_.table.inherited;
   const bool by_block = leaves_by_block() && !inherited.has_many_copies(context_.frames);
-  const unsigned most_steps = by_block ? channel::kOrderSteps - kBlockPages : kMostScatteredSteps;
+  const unsigned most_steps = by_block    ? channel::kOrderSteps - kBlockPages
+                              : pausing() ? kStepsForPause
+                                          : kMostScatteredSteps;
+  const unsigned budget = pausing() ? UINT_MAX : hurried ? kHurriedOrderBudget : kOrderBudget;
   const uint64_t most_drops = by_block ? most_steps : most_separate_drops();
   unsigned cost = 0;
   unsigned steps = 0;
   for (size_t seen = 0; seen < kLongestSearch && victims_.size() < count; ++seen) {
-    if (steps >= most_steps || cost >= (hurried ? kHurriedOrderBudget : kOrderBudget)) return;
+    if (steps >= most_steps || cost >= budget) return;
     if (steps >= most_drops && cost == steps * kCostOfDrop) return;
     if (!may_move_more() && !clean_only) return;
     if (shared_first && copies_in_turn_ == 0 && !victims_.empty()) return;
@@ -401,8 +407,9 @@ void Eviction::issue_victims() {
   size_t moves = 0;
   for (size_t index = clean + 1; index < rest.size(); ++index)
     moves += rest[index].page != rest[index - 1].page + 1 ? 1 : 0;
-  last_were_mixed_ = clean > kFewMoves && moves > kFewMoves;
-  if (clean != 0 && moves > kFewMoves && may_order(2)) {
+  const bool slow = moves > kFewMoves && !pausing();
+  last_were_mixed_ = clean > kFewMoves && slow;
+  if (clean != 0 && slow && may_order(2)) {
     issue(rest.first(clean));
     rest = rest.subspan(clean);
   }

@@ -69,6 +69,7 @@ class Eviction {
   void restore(const channel::Order& order, OrderBooks& books);
   void settle(channel::Order& order, OrderBooks& books, Instant now);
   [[nodiscard]] bool may_order(uint32_t count = 1) const;
+  [[nodiscard]] bool pausing() const { return context_.channel.pause.wanted; }
   [[nodiscard]] uint64_t unreserved_frames() const;
   [[nodiscard]] uint64_t frames_to_keep_free() const;
   [[nodiscard]] uint64_t spare_pages() const;
