@@ -12,6 +12,7 @@ constexpr int64_t kReaderReach = 8;  // Pages behind its last fault that a reade
 // A batch is half a window, but more while the window grows. Past this, a batch can wait for the difference.
 constexpr uint64_t kGrowingWindow = 1024;
 constexpr uint32_t kFetchedTogether = 16;
+constexpr uint64_t kReservationForSlabs = 16 * Stream::kLongestSlab;
 constexpr Duration kScarcityMemory = 1s;
 constexpr Duration kLongestTrialStart = 10s;  // A page that is taken later begins another trial.
 
@@ -99,6 +100,7 @@ void PartitionPolicy::admit(Page page, Arrival arrival) {
     replacement_.admit_expected(page);
   } else if (const Stream* stream = streams_.expecting(page)) {
     replacement_.admit_unread(page, stream->is_scan());
+    if (stream->is_slab()) replacement_.keep_after_stream(page);
   } else if (arrival != Arrival::demanded && streams_.just_scanned(page)) {
     replacement_.admit_spent(page);  // A page is mapped before it is admitted, so its reader can be first.
   } else if (arrival == Arrival::demanded && runs_.is_scanning(now_) && replacement_.was_spent(page)) {
@@ -162,6 +164,9 @@ void PartitionPolicy::forget(Page page) {
 
 void PartitionPolicy::drop_behind(Stream& stream, Absence absence) {
   if (absence != Absence::arriving) stream.fresh = absence == Absence::fresh;
+  stream.has_room_for_slabs = account_.reserved() >= kReservationForSlabs;
+  for (int64_t position = stream.passed; stream.is_slab() && position < stream.frontier; ++position)
+    replacement_.keep_after_stream(static_cast<Page>(stream.page_at(position)));
   if (!stream.is_scan()) return;
   uint64_t pages = 0;
   for (; stream.passed < stream.reader - kReaderReach; ++stream.passed) {

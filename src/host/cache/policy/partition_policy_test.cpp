@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/dice.h"
 #include "host/cache/cache.h"
 
 namespace farfence::host {
@@ -11,17 +12,19 @@ class PartitionPolicyTest : public testing::Test {
  protected:
   static constexpr Page kHot = 1'000'000;
 
-  PartitionPolicyTest() { member_.frames->ask(8192); }
+  explicit PartitionPolicyTest(const channel::RunSpec& spec = {}) : run_(*cache_->open_run(spec, {}, now_)) {
+    member_.frames->ask(8192);
+  }
 
-  void miss(Page page) {
+  void miss(Page page, Absence absence = Absence::remote) {
     ahead_ = {};
-    policy_.on_absent(page, Absence::remote, false, now_, ahead_);
+    policy_.on_absent(page, absence, false, now_, ahead_);
     policy_.admit(page, Arrival::demanded);
   }
 
-  void read(Page page) {
+  void read(Page page, Absence absence = Absence::remote) {
     if (!mapped_.insert(page).second) return;
-    miss(page);
+    miss(page, absence);
     for (const PageRange range : ahead_.ranges) {
       for (Page next = range.first; next < range.end(); ++next) {
         mapped_.insert(next);
@@ -52,7 +55,7 @@ class PartitionPolicyTest : public testing::Test {
 
   Instant now_{1h};
   std::unique_ptr<Cache> cache_ = *Cache::create({.bytes = 64 << 20});
-  std::unique_ptr<CacheRun> run_ = *cache_->open_run({}, {}, now_);
+  std::unique_ptr<CacheRun> run_;
   MemberRecord record_;
   Membership member_ = run_->join(0, 0, record_, [] {}, now_);
   PagePolicy& policy_ = *member_.policy;
@@ -154,6 +157,31 @@ TEST_F(PartitionPolicyTest, ASweepGetsItsRegionsWritableOnlyWhileItWrites) {
   sweep(2 * kPass, false);
   EXPECT_LT(dirty_.size(), kPass + kPass / 10);
 }
+
+class ServicesPolicyTest : public PartitionPolicyTest {
+ protected:
+  ServicesPolicyTest() : PartitionPolicyTest({.reserve_bytes = 32 << 20}) {}
+
+  // Clears new memory, and then misses at random with no frame to spare. Returns how many of those pages
+  // left.
+  size_t evicted_after_clearing(Page pages) {
+    Dice dice(1);
+    const auto miss_at_random = [&] { read(kHot + static_cast<Page>(dice.below(10'000'000))); };
+    for (int count = 0; count < 4000; ++count) miss_at_random();
+    for (Page page = 0; page < pages; ++page) read(page, Absence::fresh);
+    size_t evicted = 0;
+    now_ += 2s;
+    for (int count = 0; count < 3000; ++count) {
+      miss_at_random();
+      evicted += policy_.choose_victim() < pages ? 1 : 0;
+    }
+    return evicted;
+  }
+};
+
+TEST_F(ServicesPolicyTest, ANewSlabStaysUntilItIsUsed) { EXPECT_LE(evicted_after_clearing(256), 32U); }
+
+TEST_F(ServicesPolicyTest, ALongFillLeavesFirst) { EXPECT_GE(evicted_after_clearing(2048), 2000U); }
 
 }  // namespace
 }  // namespace farfence::host

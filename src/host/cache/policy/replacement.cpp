@@ -18,6 +18,9 @@ constexpr int64_t kDebitPerMiss = 64;
 constexpr uint8_t kWasSpent = 1;
 constexpr uint8_t kExpected = 2;
 constexpr uint8_t kExpectedByScan = 3;
+// The notes on an unread one.
+constexpr uint8_t kForScan = 1;
+constexpr uint8_t kToKeep = 2;
 
 }  // namespace
 
@@ -39,7 +42,12 @@ void Replacement::admit(Page page, bool missed) {
 
 void Replacement::admit_unread(Page page, bool for_scan) {
   notice_scout(page);
-  queues_.move(page, Place::unread, for_scan ? 1 : 0);
+  queues_.move(page, Place::unread, for_scan ? kForScan : 0);
+}
+
+void Replacement::keep_after_stream(Page page) {
+  if (queues_.place_of(page) == Place::unread && queues_.note_on(page) != kToKeep)
+    queues_.move(page, Place::unread, kToKeep);
 }
 
 uint64_t Replacement::expect(PageRange pages, bool for_scan) {
@@ -50,7 +58,7 @@ uint64_t Replacement::expect(PageRange pages, bool for_scan) {
       queues_.move(page, Place::away, for_scan ? kExpectedByScan : kExpected);
       ++to_come;
     } else if (for_scan && place == Place::probation) {
-      queues_.move(page, Place::unread, 1);
+      queues_.move(page, Place::unread, kForScan);
     }
   }
   return to_come;
@@ -86,7 +94,9 @@ bool Replacement::mark_spent(Page page) {
 void Replacement::limit_unread(uint64_t most) {
   while (queues_.size(Place::unread) > most) {
     const Page page = queues_.oldest(Place::unread);
-    if (queues_.note_on(page) != 0) {
+    if (queues_.note_on(page) == kToKeep) {
+      queues_.move(page, Place::main);
+    } else if (queues_.note_on(page) == kForScan) {
       mark_spent(page);
     } else {
       put_on_probation(page, false);

@@ -19,6 +19,8 @@ class Replacement {
   // `missed` if a thread waited for it from a donor.
   void admit(Page page, bool missed);
   void admit_unread(Page page, bool for_scan);
+  // If the page is unread, it joins the main queue once its stream has ended.
+  void keep_after_stream(Page page);
   // These pages are being read in order, or are about to be. Returns how many of them are yet to come.
   uint64_t expect(PageRange pages, bool for_scan);
   [[nodiscard]] bool is_expected(Page page) const;

@@ -15,6 +15,9 @@ inline constexpr uint32_t kFilledBlock = 16;
 // A reader that moves through the arena at a fixed stride. Positions count its steps from `origin`.
 //   passed <= reader < frontier
 struct Stream {
+  static constexpr int64_t kShortestScan = 64;
+  static constexpr int64_t kLongestSlab = 512;
+
   int64_t origin = 0;
   int64_t stride = 0;
   int64_t passed = 0;        // The reader is done with everything before this.
@@ -24,13 +27,18 @@ struct Stream {
   int64_t window = 0;        // How far the frontier may run ahead of the reader.
   int batches_to_write = 0;  // A marker comes in clean, so a reader that rewrites keeps renewing this.
   bool fresh = false;        // Its pages are new, not fetched.
+  bool has_room_for_slabs = false;
   Instant last_fault;
   Instant last_extended;
   uint64_t unmatched_before = 0;  // The partition's count of unmatched faults at `last_fault`.
 
   void note_write() { batches_to_write = 2; }
   // A shorter stream is more likely one large object.
-  [[nodiscard]] bool is_scan() const { return reader >= 64; }
+  [[nodiscard]] bool is_scan() const { return reader >= kShortestScan && !is_slab(); }
+  // A service's allocator may clear new memory by the slab, and uses it only afterwards.
+  [[nodiscard]] bool is_slab() const {
+    return fresh && has_room_for_slabs && reader >= kShortestScan && reader < kLongestSlab;
+  }
   [[nodiscard]] int64_t page_at(int64_t position) const { return origin + position * stride; }
   // The page's position, if that is from `first` up to but not including `end`.
   [[nodiscard]] std::optional<int64_t> position_of(Page page, int64_t first, int64_t end) const;
