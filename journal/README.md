@@ -184,6 +184,8 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | The causes of flaky fault tests |
 | [quota-figures](quota-figures.md) | The controller's figures |
 | [scale](scale.md), [scale-runs](scale-runs.md) | The fleet model, and the runs at scale |
+| [fleet-model](fleet-model.md) | The model at the real load, and the faults that it found |
+| [status-cost](status-cost.md) | A few heartbeats for each host's status |
 | [separate-machines-0.6](separate-machines-0.6.md) | Deaths and restarts on separate machines, beside a scan of 100 GiB |
 | [snapshots-and-restarts](snapshots-and-restarts.md) | Snapshots, large hosts and rolling restarts |
 

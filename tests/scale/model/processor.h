@@ -19,7 +19,7 @@ struct Cost {
 };
 
 inline constexpr Cost kDonorRead{8700ns, 830ns};
-inline constexpr Cost kDonorCopy{8700ns, 1350ns};  // A write, or either end of a pull.
+inline constexpr Cost kDonorCopy{8700ns, 1350ns};  // A write, or taking in a pull.
 inline constexpr Cost kHostMiss{16us, 0us};
 inline constexpr Cost kHostScan{0us, 5500ns};  // Either way.
 
