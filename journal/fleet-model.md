@@ -42,7 +42,7 @@ Two other cures for the second fault were switches in a scratch build. Holding r
 ## What a real overload found
 
 Running `overload.py` again showed a fault that the model cannot, since it has no batch misses. Those lengthened the hold on bulk requests, but were never held themselves. So writes and trials waited without bound.
-Our first cure above then made the same case worse. It now applies only to the first 5 ms of a backlog, which changed nothing in the model.
+Our first cure above then made the same case worse. It now applies only from 8 Gbit/s, a threshold that we did not tune.
 
 | Real runs on ten cores | Most memory with one copy, MiB | Donors called deaf | Thousand accesses a second |
 |---|--:|--:|--:|
@@ -50,10 +50,10 @@ Our first cure above then made the same case worse. It now applies only to the f
 | Before these changes | 284, 524 | 7, 38 | 9-11 |
 | With the slower hold | 604, 764 | 15, 53 | 10 |
 | And batch misses hold nothing; four runs | 36-176 | 3-14 | 9-14 |
-| Only the latter | 0, 0 | 0 | 20 |
-| **Both, with the slower hold only for bursts** | 0, 0 | 0 | 16, 18 |
+| **Only the latter, as on any slow link now** | 0, 0 | 0 | 20 |
+| Both, with the slower hold only for a backlog's first 5 ms | 0, 0 | 0 | 16, 18 |
 
-The two long runs in the manual, and those at twice and three times the load, were made before that last step.
+The last row is the commit "Slow only a donor's bursts for services, and not a backlog". We replaced it, since in the model it lowered the whole fleet's scans from 190 to 154 MiB/s, and tripled a read's p99 in a small fleet's repair.
 
 ## The repair's roofline
 

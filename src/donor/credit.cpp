@@ -23,7 +23,9 @@ constexpr double kRepairGrowth = 1.5;
 constexpr double kDebtPerCaller = 128 << 10;
 constexpr double kMostDebt = 1024 * kDebtPerCaller;
 constexpr double kMemoryBytes = 6e6;  // Rates are averaged over the time that the link needs for this.
-constexpr Duration kLongestBurst = 5ms;
+// On a slower link, bursts leave no room for services' reads. Writes and trials would wait behind them until
+// hosts gave up on the donor: journal/fleet-model.md.
+constexpr double kFastLink = 8e9 / 8;
 constexpr Duration kSharedFor = 20ms;
 
 }  // namespace
@@ -33,21 +35,13 @@ CreditPool::CreditPool(double link_rate) : link_rate_(link_rate) { advance(0, {}
 double CreditPool::spend(const CallerId& caller, Flow flow, size_t bytes, Instant now) {
   const std::lock_guard lock(mutex_);
   charge(caller, flow, bytes, now);
-  if (now - accounts_[static_cast<size_t>(Flow::paging)].shared_at < kSharedFor) hold_for(bytes, now);
+  if (now - accounts_[static_cast<size_t>(Flow::paging)].shared_at < kSharedFor) {
+    const double spared = link_rate_ >= kFastLink ? urgent_rate_ : 0;
+    const double rate = std::max(kUsableInBursts * link_rate_ - spared, kLeastInBursts * link_rate_);
+    const Duration length(static_cast<int64_t>(1e9 * static_cast<double>(bytes) / rate));
+    busy_until_ = std::max(busy_until(), now - length) + length;
+  }
   return share(flow);
-}
-
-// A burst leaves room for services' reads. A lasting backlog does not, or writes and trials would wait in it
-// until hosts gave up on the donor.
-void CreditPool::hold_for(size_t bytes, Instant now) {
-  const auto time_at = [&](double rate) {
-    return Duration(static_cast<int64_t>(1e9 * static_cast<double>(bytes) / rate));
-  };
-  const double full_rate = kUsableInBursts * link_rate_;
-  if (busy_until() < now - time_at(full_rate)) busy_since_ = now;
-  const double spared = now - busy_since_ < kLongestBurst ? urgent_rate_ : 0;
-  const Duration length = time_at(std::max(full_rate - spared, kLeastInBursts * link_rate_));
-  busy_until_ = std::max(busy_until(), now - length) + length;
 }
 
 void CreditPool::charge(const CallerId& caller, Flow flow, size_t bytes, Instant now) {

@@ -46,7 +46,6 @@ class CreditPool {
   };
 
   void charge(const CallerId& caller, Flow flow, size_t bytes, Instant now);
-  void hold_for(size_t bytes, Instant now);
   void advance(size_t repair_bytes, Instant now);
 
   std::atomic<double> link_rate_;
@@ -58,7 +57,6 @@ class CreditPool {
   double urgent_rate_ = 0;
   double repair_rate_ = 0;
   Instant updated_{};
-  Instant busy_since_{};
 };
 
 }  // namespace farfence::donor

@@ -100,19 +100,16 @@ TEST_F(CreditTest, OnlyTheBurstsOfSeveralCallersAreHeld) {
   EXPECT_NEAR(burst(4), 38 / 0.85, 1);
 }
 
-TEST_F(CreditTest, BurstsLeaveRoomForServicesReadsButABacklogDoesNot) {
-  const auto part_of_link_for = [&](int messages) {
-    const Instant began = now;
-    for (int i = 0; i < messages; ++i, now = pool.busy_until()) {
-      pool.spend_urgent(static_cast<size_t>(0.3 * kMessageBytes / 0.55));
-      pool.spend({static_cast<uint8_t>(i)}, Flow::paging, kMessageBytes, now);
-    }
-    return messages / to_seconds(now - began) * kMessageBytes / kLink;
-  };
+TEST_F(CreditTest, BurstsLeaveRoomForServicesReadsOnlyOnAFastLink) {
+  constexpr int kMessages = 100;
   movers.assign(4, {Flow::paging, 0.05});
-  run(0.3);
-  EXPECT_NEAR(part_of_link_for(70), 0.55, 0.03);
-  EXPECT_NEAR(part_of_link_for(2000), 0.85, 0.02);
+  for (const auto& [speed, share] : {std::pair(1.0, 0.55), std::pair(0.5, 0.85)}) {
+    pool.set_link_rate(speed * kLink);
+    run(0.3 * speed);
+    for (uint8_t i = 0; i < kMessages; ++i) pool.spend({i}, Flow::paging, kMessageBytes, now);
+    EXPECT_NEAR(kMessages * kMessageBytes / to_seconds(pool.busy_until() - now) / (speed * kLink), share,
+                0.02);
+  }
 }
 
 TEST(Credit, HostsWhoseBatchRunsMissShareTheBudget) {
