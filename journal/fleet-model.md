@@ -50,7 +50,7 @@ Our first cure above then made the same case worse. It now applies only from 8 G
 | Before these changes | 284, 524 | 7, 38 | 9-11 |
 | With the slower hold | 604, 764 | 15, 53 | 10 |
 | And batch misses hold nothing; four runs | 36-176 | 3-14 | 9-14 |
-| **Only the latter, as on any slow link now** | 0, 0 | 0 | 20 |
+| **Only the latter, as on any slow link now** | 0, 0, 0 | 0 | 20 |
 | Both, with the slower hold only for a backlog's first 5 ms | 0, 0 | 0 | 16, 18 |
 
 The last row is the commit "Slow only a donor's bursts for services, and not a backlog". We replaced it, since in the model it lowered the whole fleet's scans from 190 to 154 MiB/s, and tripled a read's p99 in a small fleet's repair.
