@@ -86,8 +86,8 @@ Result<int> explain(const Invocation& call) {
   if (run->value("compress", false)) say("Its pages are compressed on the network");
   print_sizes(*run);
   print_moves(run->value("moves", Json::array()));
-  print_waits(*run);
-  print_advice(*run, *slowdown);
+  const bool waits_long = print_waits(*run);
+  print_advice(*run, *slowdown, waits_long);
   return 0;
 }
 

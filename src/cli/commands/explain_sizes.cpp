@@ -87,7 +87,7 @@ void print_sizes(const Json& run) {
   table.print();
 }
 
-void print_advice(const Json& run, double slowdown) {
+void print_advice(const Json& run, double slowdown, bool waits_long) {
   const Json bytes = reservation_for(run, slowdown);
   if (!is_measured(run)) {
     say("It has hardly missed, so smaller sizes are unmeasured. Give it a --limit to measure them.");
@@ -95,6 +95,8 @@ void print_advice(const Json& run, double slowdown) {
     say("A scan gains little from a reservation that does not hold all of it.");
   } else if (bytes.is_null()) {
     say(fmt::format("Nothing shows yet that any part of this cache would hold it to {:g}x.", slowdown));
+  } else if (waits_long && bytes <= run.at("quota_bytes")) {
+    say("Mend that wait first. It slows the run, which then seems to need less cache than it does.");
   } else if (bytes == 0) {
     say(fmt::format("It needs no reservation to stay within {:g}x.", slowdown));
   } else {

@@ -13,6 +13,6 @@ Result<double> parse_slowdown(std::string_view text);
 Json reservation_for(const Json& run, double slowdown);
 
 void print_sizes(const Json& run);
-void print_advice(const Json& run, double slowdown);
+void print_advice(const Json& run, double slowdown, bool waits_long);
 
 }  // namespace farfence::cli

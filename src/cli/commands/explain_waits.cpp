@@ -117,9 +117,9 @@ constexpr auto kCauses =
 
 }  // namespace
 
-void print_waits(const Json& run) {
+bool print_waits(const Json& run) {
   const Json waits = run.value("waits", Json());
-  if (waits.is_null()) return;
+  if (waits.is_null()) return false;
   const double seconds = waits.at("seconds");
   const double faults = waits.at("faults");
   const auto waited = [&](const Cause& cause) { return waits.at("wait_seconds").value(cause.key, 0.0); };
@@ -137,14 +137,17 @@ void print_waits(const Json& run) {
   table.print();
 
   const Cause& longest = *std::ranges::max_element(kCauses, {}, waited);
-  if (waited(longest) < std::max(kLongWaitSeconds * faults, kLeastThreads * seconds))
-    return say("None of these waits is longer than usual.");
+  if (waited(longest) < std::max(kLongWaitSeconds * faults, kLeastThreads * seconds)) {
+    say("None of these waits is longer than usual.");
+    return false;
+  }
   std::vector<std::string> holders;
   for (const Json& holder : holders_of(run, longest.key))
     holders.push_back(fmt::format("{} ({})", text_of(holder, "name"), percent(holder.at("share"))));
   say(fmt::format("It waits most for {}. {} {}.", longest.what, longest.holders_did,
                   holders.empty() ? "nobody" : fmt::to_string(fmt::join(holders, ", "))));
   say(longest.remedy(run));
+  return true;
 }
 
 }  // namespace farfence::cli
