@@ -30,6 +30,32 @@ inline unsigned cores_to_spin_on() {
   return cores < 4 ? 0 : cores / 2;
 }
 
+struct SchedulingAttributes {  // sched_setattr(2)
+  uint32_t size = sizeof *this;
+  uint32_t policy = SCHED_OTHER;
+  uint64_t flags = 0;
+  int32_t nice = 0;
+  uint32_t priority = 0;
+  uint64_t runtime = 0, deadline = 0, period = 0;  // An ordinary thread's runtime is its slice, in ns.
+};
+
+// Lets a program's thread preempt batch work when it wakes, instead of waiting out that work's slice. Its
+// share of the processors stays the same. A thread that has chosen another policy or a long slice keeps it.
+inline void shorten_slice(int tid) {
+  constexpr uint64_t kSliceNanoseconds = 500'000;  // Longer than that of the workers which it waits for.
+  constexpr uint64_t kLongestDefaultNanoseconds = 3'000'000;
+  constexpr uint64_t kKeepPolicy = 8;
+  SchedulingAttributes attributes;
+  if (syscall(SYS_sched_getattr, tid, &attributes, sizeof attributes, 0) != 0 ||
+      attributes.policy != SCHED_OTHER || attributes.runtime <= kSliceNanoseconds ||
+      attributes.runtime > kLongestDefaultNanoseconds) {
+    return;
+  }
+  attributes.flags |= kKeepPolicy;
+  attributes.runtime = kSliceNanoseconds;
+  syscall(SYS_sched_setattr, tid, &attributes, 0);
+}
+
 // A thread's nice value, relative to that with which its process began. New threads inherit it.
 enum class Precedence : int8_t {
   ordinary = 0,               // Bulk work.
@@ -44,14 +70,7 @@ enum class Precedence : int8_t {
 inline void set_precedence(Precedence precedence) {
   constexpr uint64_t kShortestSliceNanoseconds = 100'000;
   static const int first_nice = getpriority(PRIO_PROCESS, getpid());
-  struct {  // sched_setattr(2)
-    uint32_t size = sizeof *this;
-    uint32_t policy = SCHED_OTHER;
-    uint64_t flags = 0;
-    int32_t nice = getpriority(PRIO_PROCESS, 0);
-    uint32_t priority = 0;
-    uint64_t runtime = 0, deadline = 0, period = 0;
-  } attributes;
+  SchedulingAttributes attributes{.nice = getpriority(PRIO_PROCESS, 0)};
   if (precedence != Precedence::ordinary) attributes.runtime = kShortestSliceNanoseconds;
   syscall(SYS_sched_setattr, 0, &attributes, 0);
   setpriority(PRIO_PROCESS, 0, first_nice + static_cast<int>(precedence));

@@ -2,6 +2,7 @@
 
 import collections
 import os
+import re
 import subprocess
 from pathlib import Path
 
@@ -60,12 +61,20 @@ def test_a_daemon_under_a_small_quota_does_not_poll(tmp_path_factory):
             farfence("down", "--dir", directory, check=False)
 
 
-def threads_nudged(cluster, before_start):
-    """Of a program that has missed often on three threads."""
+def start_spinning_program(cluster, before_start):
     cluster.spawn([*cluster.prefix(limit="4M", wait="spin"), FARFENCE, "bench", "workload", "random", "--size=32M",
                    "--threads=3", "--duration=1h"], preexec_fn=before_start)
-    wait_until(lambda: sum(partition["misses"] for partition in cluster.partitions()) > 5000, timeout=120)
+
+
+def counters(cluster):
     return sum("perf_event" in os.path.realpath(one) for one in Path(f"/proc/{cluster.pid('host0')}/fd").iterdir())
+
+
+def threads_nudged(cluster, before_start):
+    """Of a program that has missed often on three threads."""
+    start_spinning_program(cluster, before_start)
+    wait_until(lambda: sum(partition["misses"] for partition in cluster.partitions()) > 5000, timeout=120)
+    return counters(cluster)
 
 
 def test_a_program_with_a_quota_of_less_than_a_core_has_one_spinning_thread():
@@ -78,3 +87,23 @@ def test_real_time_threads_do_not_spin_through_their_misses(make_cluster):
         pytest.skip("needs permission for real-time threads")
     cluster = make_cluster(PollingCluster, cache="64M")
     assert threads_nudged(cluster, lambda: os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))) == 0
+
+
+def slices_in_ms(pid):
+    texts = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/sched")]
+    return [int(re.search(r"se\.slice +: +(\d+)", text)[1]) / 1e6 for text in texts]
+
+
+@pytest.mark.skipif(not Path("/proc/self/sched").exists(), reason="needs a kernel that shows slices")
+@pytest.mark.parametrize("policy", [os.SCHED_OTHER, os.SCHED_BATCH])
+def test_only_an_ordinary_spinning_thread_gets_a_short_slice_and_each_stays_as_nice(make_cluster, policy):
+    def choose():
+        os.sched_setscheduler(0, policy, os.sched_param(0))
+        os.nice(1)
+
+    cluster = make_cluster(PollingCluster, cache="64M")
+    start_spinning_program(cluster, choose)
+    wait_until(lambda: counters(cluster) >= 2, timeout=120)  # They are set up one after the other.
+    pid = cluster.partitions()[0]["pid"]
+    assert (0.5 in slices_in_ms(pid)) == (policy == os.SCHED_OTHER)
+    assert set().union(*nice_values(pid).values()) == {1}

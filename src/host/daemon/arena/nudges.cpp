@@ -251,6 +251,7 @@ void Nudges::add_counter(int pid, Instant now) {
   if (fd && *fd &&
       mmap(ring(*index), kRingBytes, PROT_READ, MAP_SHARED | MAP_FIXED, fd->get(), 0) == MAP_FAILED)
     fd = fail_errno("cannot map a counter of page faults");
+  if (fd && *fd) shorten_slice(outer);
   lock.lock();
   adding_ = false;
   if (!fd) {
