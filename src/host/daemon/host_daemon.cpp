@@ -114,7 +114,6 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                              .wake = [&] { fleet_bell.ring(); }});
   LinkScheduler link(0);
   if (options.cache.fence) caller.gauge().report_to([&](double rate) { link.set_rate(rate); });
-  caller.gauge().marks().report_to([&](bool work) { link.set_marks_work(work); });
   Runs runs(cache, options.state_dir,
             {options.process_commit_limit_bytes, options.user_commit_limit_bytes, options.commit},
             options.cache.standing, state.host().losses);
@@ -122,6 +121,11 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   const auto threads = PoolThreads::start(caller, state.incarnation(),
                                           {.all = usable_cores(), .polling = options.polling_cores});
   FARFENCE_TRY(threads);
+  Pool& batch_upkeep = (*threads)->pools()[Job::batch_upkeep];
+  caller.gauge().marks().report_to([&](bool work) {
+    link.set_marks_work(work);
+    batch_upkeep.set_marks_work(work);
+  });
   Processes processes(state, runs, fleet, link, **threads);
   Admission admission(runs, processes, fleet.reservations, controller_bell, options.user_reserve_limit_bytes);
   Bell cgroups_bell;

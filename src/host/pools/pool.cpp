@@ -282,6 +282,12 @@ Load::Totals Pool::totals() const {
   return totals;
 }
 
+Pool::Staffing Pool::staffing_at(Instant now) const {
+  if (std::ranges::none_of(of_services_, [&](const Pool* pool) { return now < pool->in_use_until_.load(); }))
+    return settings_.staffing;
+  return marks_work_ ? settings_.behind_services : settings_.beside_services;
+}
+
 void Pool::follow_load(Instant now, Rings& rings) {
   constexpr double kFewestVisitsInUse = 50;
   if (now < load_.window_ends()) return;
@@ -291,9 +297,7 @@ void Pool::follow_load(Instant now, Rings& rings) {
   window_ends_.store(load_.window_ends(), std::memory_order_relaxed);
   worth_polling_ = load_.visits_per_second() >= settings_.polls_from;
   if (load_.visits_per_second() >= kFewestVisitsInUse) in_use_until_ = now + kInUseFor;
-  const bool beside_services =
-      std::ranges::any_of(of_services_, [&](const Pool* pool) { return now < pool->in_use_until_.load(); });
-  const auto [most, margin] = beside_services ? settings_.beside_services : settings_.staffing;
+  const auto [most, margin] = staffing_at(now);
   saturated_ = saturated_.load() + (so_far.busy - std::exchange(busy_counted_, so_far.busy)) / most;
   roster_.want(std::clamp(load_.threads_needed(margin), 1U, most), now, rings);
   if (roster_.short_handed()) system_.on_short_handed();

@@ -27,9 +27,10 @@ class Pool {
   struct Settings {
     Staffing staffing;
     Staffing beside_services = staffing;
-    Duration memory{};             // Of the load.
-    Duration patience{};           // With a worker that is not seen.
-    Duration linger{};             // How long a worker on duty stays awake after its last work.
+    Staffing behind_services = beside_services;  // While their reads pass its traffic on the network.
+    Duration memory{};                           // Of the load.
+    Duration patience{};                         // With a worker that is not seen.
+    Duration linger{};                           // How long a worker on duty stays awake after its last work.
     double polls_from = INFINITY;  // With this many visits a second, it stays awake all the time.
   };
 
@@ -69,6 +70,7 @@ class Pool {
   // Relieves the workers that are held up. Those on duty do so too, but they may all be held up.
   void supervise(Instant now);
   [[nodiscard]] bool needs_worker();
+  void set_marks_work(bool work) { marks_work_ = work; }
   // It starts asleep. Even after it has retired, it must last as long as the pool.
   void add(Worker& worker);
   [[nodiscard]] bool is_asleep() const;
@@ -113,6 +115,7 @@ class Pool {
   void set_held_up(Worker& worker, bool held_up, Instant now, Rings& rings);
   void make_ready(PoolMember& member, Stripes signalled);
   void review_entry(PoolMember& member);
+  [[nodiscard]] Staffing staffing_at(Instant now) const;
   void follow_load(Instant now, Rings& rings);
   void adjust_patience();
   template <typename Predicate>
@@ -131,6 +134,7 @@ class Pool {
   std::atomic<Instant> in_use_until_{};
   std::atomic<uint64_t> closings_ = 0;
   std::atomic<bool> worth_polling_ = false;
+  std::atomic<bool> marks_work_ = false;
   std::atomic<Duration> patience_ = settings_.patience;
   alignas(64) std::atomic<Instant> supervise_at_{};
   std::atomic<Instant> woke_for_turn_at_{};

@@ -227,6 +227,27 @@ TEST_F(OnePool, PollsForHintsOnlyWhileTheLoadIsWorthACore) {
   EXPECT_TRUE(pool.rest(first, true).sleep);
 }
 
+TEST_F(OnePool, ScansBesideServicesGetMoreWorkersOnlyWhileMarksWork) {
+  Pool scans({.staffing = {.most = 8, .margin = 1},
+              .beside_services = {.most = 1, .margin = 1},
+              .behind_services = {.most = 2, .margin = 1},
+              .memory = 5ms,
+              .patience = 100us},
+             system, {&pool});
+  FakeWorker worker;
+  scans.add(worker);
+  FakeMember scan(batch_runs[0], system);
+  scan.wants_turn_at = kAlways;
+  scans.add(scan, 1);
+  scans.wake(scan);
+  join(service_run, kAlways);
+  for (const bool marks_work : {false, true, false}) {
+    scans.set_marks_work(marks_work);
+    for (int step = 0; step < 500; ++step) ASSERT_TRUE(pool.step(first) && scans.step(worker));
+    EXPECT_EQ(scans.needs_worker(), marks_work);
+  }
+}
+
 TEST(Appetite, IsLargeOnlyWhileARunTakesMostOfAWorker) {
   Appetite appetite;
   Instant now{1h};

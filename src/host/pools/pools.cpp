@@ -46,6 +46,8 @@ Pool::Settings settings_for(Job job, Pools::Cores cores) {
     case Job::batch_upkeep:
       return {.staffing = {.most = for_upkeep, .margin = 1},
               .beside_services = {.most = std::min(for_upkeep, std::max(eighth, 3U)), .margin = 0.25},
+              .behind_services = {.most = std::min(for_upkeep, std::max((cores.all + 1) / 5, 3U)),
+                                  .margin = 0.25},
               .memory = 5ms,
               .patience = kLongVisit,
               .linger = linger};
