@@ -110,6 +110,10 @@ bool PageRemover::prepare_for(uint32_t evictor) {
 }
 
 void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, uint32_t evictor) {
+  const auto offer_core = [&] {
+    if (!channel.pause.wanted) offers_[evictor].offer_if_due();  // A paused process would wait for it.
+  };
+  offer_core();
   Drops drops;
   Pages remaining = order.pages;
   const auto steps = std::span(order.steps).first(order.step_count);
@@ -138,6 +142,7 @@ void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, ui
         continue;
       }
       for (uint32_t i = 0; i < pages.size(); ++i) staged_[end + i] = {step.pages.first + i, &pages[i], false};
+      offer_core();
       moves.time(step.pages.count, [&] { move(step.pages.first, end, pages); });
       end += pages.size();
     }
@@ -147,6 +152,7 @@ void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, ui
   for (size_t i = first; i < end; ++i) {
     const channel::OrderedPage& page = *staged_[i].ordered;
     if (page.outcome == Outcome::gone) copy_page(&channel.outbox[page.slot], staged_at(i));
+    offer_core();
   }
   if (channel.removals.reported) return drop_by_moving(channel.removals, drops, first, end);
   drop(drops, staged_at(first), bytes_of(end - first));

@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "client/evictor/core_offers.h"
 #include "client/evictor/held/kernel_held_pages.h"
 #include "client/evictor/held/outside_writes.h"
 #include "client/evictor/page_marks.h"
@@ -92,6 +93,7 @@ class PageRemover {
   KernelHeldPages kernel_held_pages_;
   OutsideWrites outside_writes_;
   Pauses pauses_;
+  std::array<CoreOffers, channel::kEvictors> offers_;
   Word removing_ = 0;                   // The channel names one ordered removal at a time.
   std::array<Staged, kPlaces> staged_;  // By place in the staging area.
 };
