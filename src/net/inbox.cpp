@@ -8,6 +8,7 @@ namespace {
 // So that a flood of rubbish cannot keep a thread from its other work.
 constexpr int kMaxReadsPerCall = 64;
 constexpr Duration kAboutDue = 1us;
+constexpr Duration kJustNow = 5us;
 
 }  // namespace
 
@@ -18,13 +19,22 @@ std::optional<Delivery> Inbox::receive(Gate& gate) {
       while (clock_now() < released->due) continue;
       return released;
     }
-    if (unread_.empty()) unread_ = socket_.receive(*received_, from_, &arrived_);
+    if (unread_.empty()) read_socket();
     if (unread_.empty()) break;
     while (const std::optional<Piece> piece = take_pieces(unread_)) {
       if (auto delivery = examine(*piece, gate)) return delivery;
     }
   }
   return std::nullopt;
+}
+
+// Asking the kernel for times of arrival slows a service's miss, and a thread that polls knows them anyway.
+void Inbox::read_socket() {
+  const Instant now = clock_now();
+  const bool knows_arrival = socket_.traffic() == Traffic::urgent && now - found_empty_at_ < kJustNow;
+  if (knows_arrival) arrived_ = found_empty_at_;
+  unread_ = socket_.receive(*received_, from_, knows_arrival ? nullptr : &arrived_);
+  if (unread_.empty()) found_empty_at_ = now;
 }
 
 std::optional<Delivery> Inbox::examine(const Piece& piece, Gate& gate) {

@@ -28,6 +28,7 @@ class Inbox {
   [[nodiscard]] Instant next_due() const { return unread_.empty() ? delay_line_.next_due() : Instant{}; }
 
  private:
+  void read_socket();
   std::optional<Delivery> examine(const Piece& piece, Gate& gate);
 
   const UdpSocket& socket_;
@@ -38,6 +39,7 @@ class Inbox {
   std::span<std::byte> unread_;  // The part of received_ that is still to be examined.
   Address from_;
   Instant arrived_{};
+  Instant found_empty_at_{};
   Buffer assembled_ = make_buffer();
 };
 

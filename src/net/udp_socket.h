@@ -44,6 +44,7 @@ class UdpSocket {
   // Marks the datagrams of a class that goes first, for switches and for this machine's own sending queue.
   // Bulk is the default.
   void set_class(Traffic traffic);
+  [[nodiscard]] Traffic traffic() const { return class_; }
 
   // From now on, receive says when the kernel took each datagram. Not while another thread receives.
   void note_arrivals();
