@@ -159,6 +159,9 @@ bool LinkScheduler::urgent_reads_about(Instant now) const {
 size_t LinkScheduler::pages_per_message(Direction direction, Instant now) const {
   if (bytes_per_second_ == 0) return wire::kMaxPagesPerMessage;
   const Pace& pace = pace_at(now);
+  // Scans' writes then fill much of the way out, and each goes to two donors in a row.
+  if (direction == Direction::out && pace.stream_slowness != 1 && now < slow_streams_until_.load())
+    return kFewestPagesPerMessage;
   return std::clamp(pages_in(kLongestMessage), kFewestPagesPerMessage,
                     direction == Direction::in ? pace.pages_per_read : pace.pages_per_write);
 }

@@ -96,8 +96,8 @@ TEST(LinkScheduler, ReadAheadPaysForScansMissesButKeepsAThird) {
   }
 }
 
-// For flows that each keep so many pages queued, beside a service on a fast link.
-size_t pages_in_a_turn(size_t flows, size_t queued, Rank rank) {
+// For flows that each keep so many pages queued for reading, beside a service on a fast link.
+size_t pages_in_a_turn(size_t flows, size_t queued, Rank rank, Direction direction = Direction::in) {
   constexpr DonorIndex kDonor = 0;
   LinkScheduler link(25'000'000'000);
   std::vector<LinkScheduler::Turn> turns(flows);
@@ -108,6 +108,7 @@ size_t pages_in_a_turn(size_t flows, size_t queued, Rank rank) {
     link.note_urgent_read(now);
     pages = link.plan_turn(turn, queued, rank, now);
     link.book(turn, {Direction::in, rank, pages, {&kDonor, 1}}, now);
+    if (direction == Direction::out) pages = link.pages_per_message(direction, now);
   }
   return pages;
 }
@@ -117,6 +118,11 @@ TEST(LinkScheduler, BesideAServiceOnlyBatchWorkThatMustWaitAnywayIsStreamed) {
   EXPECT_EQ(pages_in_a_turn(1, 2000, Rank::batch), 60);
   EXPECT_EQ(pages_in_a_turn(12, 100, Rank::batch), 60);
   EXPECT_EQ(pages_in_a_turn(12, 2000, Rank::latency), 5);
+}
+
+TEST(LinkScheduler, WritesAreShorterOnlyWhileScansAreStreamedBesideAService) {
+  EXPECT_EQ(pages_in_a_turn(12, 2000, Rank::batch, Direction::out), 4);
+  EXPECT_EQ(pages_in_a_turn(12, 2000, Rank::latency, Direction::out), 8);
 }
 
 // The part of kPagesPerSecond that a thread gets which misses again as soon as it may.
