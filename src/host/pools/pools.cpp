@@ -19,8 +19,10 @@ Pool::Settings settings_for(Job job, Pools::Cores cores) {
   const Duration linger = spins ? kWakeUp : Duration();
   switch (job) {
     case Job::service_faults:
-      return {.staffing = {.most = for_faults, .margin = 1.1},
-              .memory = 20ms,
+      // A first write holds a poller for as long as a whole miss takes. And one that comes on duty may take a
+      // service's core, so their number changes slowly.
+      return {.staffing = {.most = for_faults, .margin = 1.5},
+              .memory = 100ms,
               .patience = kShortVisit,
               .linger = linger,
               .polls_from = from_misses(250)};
