@@ -21,6 +21,24 @@ TEST(Transport, CarriesEverySizeOnBothSocketsFromTheFirstSend) {
   }
 }
 
+TEST(Transport, AReplyThatCameWhileAPollerLookedAwayHasItsOwnTimeOfArrival) {
+  EchoServer server;
+  TestCaller client;
+  ASSERT_TRUE(client.call(server, make_message(8)));
+  // The kernel begins to stamp a little after it is first asked to.
+  EXPECT_TRUE(eventually([&] {
+    client.collect();
+    std::this_thread::sleep_for(2ms);
+    const Instant asked_at = clock_now();
+    client.port->send(server.address(), Traffic::urgent, make_message(8), {});
+    server.serve();
+    const Instant answered_at = clock_now();
+    std::this_thread::sleep_for(2ms);
+    const Instant arrived = client.port->receive().value_or(Reply{}).arrived.value_or(kNever);
+    return arrived > asked_at - 1ms && arrived < answered_at + 1ms;
+  }));
+}
+
 TEST(Transport, DropsAnOversizeMessageAndCarriesOn) {
   EchoServer server;
   TestCaller client;
