@@ -31,6 +31,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [crowds](crowds.md) | Many threads queue for frames outside the lock; what bounds a lone miss |
 | [walks](walks.md) | Memory calls, forks and restarts work a little at a time |
 | [nudges](nudges.md) | An unmodified thread spins in a signal handler instead of sleeping |
+| [services-tail](services-tail.md) | Evictors offer their cores, services preempt batch work, and what is left of the tail |
 | [miss-timeline](miss-timeline.md) | Where a miss's time goes on a full host |
 | [writes](writes.md) | A page that is likely to be written is mapped dirty at once |
 | [store-stalls](store-stalls.md) | What holds graph stores back |
