@@ -135,14 +135,7 @@ void await_nudged_page(const stack_t& signal_stack) {
   if (!is_own(signal_stack)) give_up_slot(*attachment);  // An inline call has replaced it.
   channel::Channel& channel = attachment->host.evictor.channel();
   Word& answer = channel.nudges.answers[own_slot].word;
-  uint32_t last_pause = 0;
-  for (SpinBudget spin(kSpinMicroseconds); spin.pause();) {
-    if (const uint32_t edges = channel.pause.edges; edges % 2 != 0 && edges != last_pause) {
-      constexpr timespec kLongestPause{.tv_sec = 0, .tv_nsec = 1'500'000};
-      last_pause = edges;
-      sleep_while(channel.pause.edges, edges, &kLongestPause);
-      spin = SpinBudget(kSpinMicroseconds);
-    }
+  for (const SpinBudget spin(kSpinMicroseconds); spin.pause();) {
     if (const uint32_t word = answer; word != 0 && has_come(channel, word)) break;
   }
   if (answer.exchange(0) == 0) sleep_while(answer, 0, &kUnansweredNap);

@@ -47,8 +47,9 @@ class Crowding {
     const bool keeps_flushing =
         pause_edges_.exchange(edges) != edges || now - few_assistants_at_.load() > kMemory;
     const bool many = threads > kMostSpinnersAmongFlushes;
-    if (spinners + rate * to_seconds(kWorkForEachFault) > cores_) crowded_until_ = now + kMemory;
-    if (const bool allowed = many && keeps_flushing; pause_.allowed != allowed) pause_.allowed = allowed;
+    if ((keeps_flushing && many) || spinners + rate * to_seconds(kWorkForEachFault) > cores_)
+      crowded_until_ = now + kMemory;
+    if (const bool allowed = many && !fits(now); pause_.allowed != allowed) pause_.allowed = allowed;
   }
 
   const unsigned cores_;

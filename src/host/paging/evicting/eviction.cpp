@@ -407,7 +407,7 @@ void Eviction::issue_victims() {
   size_t moves = 0;
   for (size_t index = clean + 1; index < rest.size(); ++index)
     moves += rest[index].page != rest[index - 1].page + 1 ? 1 : 0;
-  const bool slow = moves > kFewMoves;
+  const bool slow = moves > kFewMoves && !pausing();
   last_were_mixed_ = clean > kFewMoves && slow;
   if (clean != 0 && slow && may_order(2)) {
     issue(rest.first(clean));
