@@ -29,6 +29,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [stripes](stripes.md) | A large process has 32 userfaultfds |
 | [evictors](evictors.md) | A busy process has several evictors, and write-backs go by donor |
 | [crowds](crowds.md) | Many threads queue for frames outside the lock; what bounds a lone miss |
+| [pauses](pauses.md) | A crowd of writers pauses while its pages move; a service keeps its new slabs |
 | [walks](walks.md) | Memory calls, forks and restarts work a little at a time |
 | [nudges](nudges.md) | An unmodified thread spins in a signal handler instead of sleeping |
 | [services-tail](services-tail.md) | Evictors offer their cores, services preempt batch work, and what is left of the tail |

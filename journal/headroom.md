@@ -69,3 +69,8 @@ Its folder has about as many lines as before, but these now include the stated h
 
 A second reading, field by field, found only one that nothing read. Headroom gave pins, locks and copies one bound, but each must still be counted in its own way.
 The guesses about owners and pins could go only with the promises of 0.5.0's manual.
+
+## Without stated headroom
+
+One later run of the mix at 256 MiB, with `--headroom 0` on ten cores, saved in 9.5 s, which is 7.8 times native. Its query p99 was no higher than the steady one.
+Its 224,000 keys natively take 5.5 µs each, and here 42, or about one miss more. Three times native allows a third of a miss for each key, which a child with a quarter of the heap cannot reach in the order of hashes. So nothing was changed.

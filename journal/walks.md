@@ -43,3 +43,5 @@ With a child's versions made not to follow its parent's, all five tests of `page
 
 No thread can fault while the kernel copies a fork's page tables, so 20 ms cannot hold beyond about 400 MiB resident on this guest. While donors clone, no page leaves, so a write that needs a frame waits, and reads have 4,096 frames of overdraft.
 A new daemon still enters all of a process's resident pages before it serves that process.
+
+One run of `bench stalls --size 4G` shortly before 0.6.0, on ten cores of a busy guest, gave a stall of 11.8 ms in `fork` and 3.4 in `munmap`. There is still no figure for 16 GiB, whose donors take about 80 GiB.
