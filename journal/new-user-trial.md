@@ -43,3 +43,22 @@ The commands were then changed for each of these, except that the slowdown still
 | Three donors of 2 GiB offered only 2 GiB, and the reason was under sizing | The walk-through says why |
 | The options that Redis, Java and forked workers need were on three pages | One table opens the page on programs |
 | "Why is a service slow?" came after every key of the JSON, and hardly mentioned too little cache | It opens its page, with that cause first |
+
+## A second reader
+
+A second model diagnosed the same four causes, after `explain` had been changed with knowledge of them. So this shows that those changes work, and says nothing about a cause that nobody has planted.
+
+It had read only the README, `docs/monitoring.md` and the lines on `explain` in `docs/commands.md`. It ran each case once, on ten quiet cores, in the order below.
+Ten seconds in, it ran `status`, `explain` and `top`. It wrote down all four diagnoses before it read any answer, and tried no remedy.
+
+| Cause | `explain` said | The reader said |
+|---|---|---|
+| The host daemon is stopped for 40 ms in every 100 | A donor, "but the host daemon itself stood still for 40% of the time" | **Right.** Give the daemon processor time |
+| The service shares one core with four busy processes | A core, used by that run (98%). The service may use only 1 of 10 | **Right.** Give it more cores, or move that run |
+| A scan with a reservation fills the link | The link, used by that scan (83%) | **Right.** `--class batch` or `--paging-rate` |
+| The service's limit is 4 MiB | Its own limit slows it about 1.5 times | **Right.** `--reserve 29M --limit 29M` |
+
+`explain` alone named each cause, and `status` said OK in all four. Two things still misled:
+
+- The service that lacked a core was told, in the last line, that it needs about `--reserve 4M`. That is the very size that slows it in the last case. The advice goes by the present rate of misses, which the wait had lowered.
+- Beside the stopped daemon, the table showed a slowdown of 1.08, while `top` showed a stall of 40%.
