@@ -1,6 +1,7 @@
 """The daemons' share of the processors. tests/scale/crowded_host.py measures what it gains."""
 
 import collections
+import contextlib
 import os
 import re
 import subprocess
@@ -66,8 +67,15 @@ def start_spinning_program(cluster, before_start):
                    "--threads=3", "--duration=1h"], preexec_fn=before_start)
 
 
+def read_unless_gone(paths, read):
+    for path in paths:
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            yield read(path)
+
+
 def counters(cluster):
-    return sum("perf_event" in os.path.realpath(one) for one in Path(f"/proc/{cluster.pid('host0')}/fd").iterdir())
+    descriptors = Path(f"/proc/{cluster.pid('host0')}/fd").iterdir()
+    return sum("perf_event" in target for target in read_unless_gone(descriptors, os.readlink))
 
 
 def threads_nudged(cluster, before_start):
@@ -90,7 +98,7 @@ def test_real_time_threads_do_not_spin_through_their_misses(make_cluster):
 
 
 def slices_in_ms(pid):
-    texts = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/sched")]
+    texts = read_unless_gone((task / "sched" for task in Path(f"/proc/{pid}/task").iterdir()), Path.read_text)
     return [int(re.search(r"se\.slice +: +(\d+)", text)[1]) / 1e6 for text in texts]
 
 
