@@ -1,3 +1,4 @@
+#include "base/lab.h"
 #include "host/paging/fetching/first_writes.h"
 
 namespace farfence::host {
@@ -33,7 +34,11 @@ PageRange FirstWrites::run_from(Page first) const {
 }
 
 void FirstWrites::lift() {
-  for (Lift& lift : lifts_) lift.done = context_.space.unprotect(lift.pages);
+  for (Lift& lift : lifts_) {
+    const int64_t t = lab::clock();
+    lift.done = context_.space.unprotect(lift.pages);
+    if (context_.run.latency_class) lab::add(5, lift.pages.first, t, {lab::clock()});
+  }
 }
 
 void FirstWrites::finish() {
