@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/lab.h"
 #include <sched.h>
 #include <sys/resource.h>
 
@@ -55,7 +54,7 @@ class Spinner {
     const Instant before = clock_now();
     if (!spinning(before)) return false;
     if (before < next_offer_) return true;
-    next_offer_ = before + (lab::knob('y') ? lab::knob('y') * 1us : kOfferEvery);
+    next_offer_ = before + kOfferEvery;
     sched_yield();
     if (const Instant after = clock_now(); after - before > kTaken && was_preempted()) {
       lost_.add(after - before, after);

@@ -61,8 +61,6 @@ struct Order {
   alignas(64) std::atomic<uint64_t> issued;   // By the daemon, after the steps.
   alignas(64) std::atomic<uint64_t> done;     // By the evictor, after the outcomes and the outbox.
   alignas(64) std::atomic<uint64_t> settled;  // By the daemon, for its successor.
-  uint16_t offers;
-  uint16_t spare;
   uint32_t step_count;
   std::array<Step, kOrderSteps> steps;
   std::array<OrderedPage, kOrderPages> pages;

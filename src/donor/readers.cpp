@@ -1,4 +1,3 @@
-#include "base/lab.h"
 #include "donor/readers.h"
 
 #include "base/spinner.h"
@@ -141,18 +140,12 @@ void Readers::work(size_t index) {
     const Instant now = clock_now();
     if (request) {
       if (serve_(*port, *request, options_.traffic, now) == wire::Kind::read) {
-        if (options_.traffic == Traffic::urgent) {
-          wire::Reader r(request->message); r.take<wire::Header>(); r.take<wire::Read>();
-          auto& T = lab::T;
-          if (auto items = r.take<wire::PageItem>(wire::header_of(request->message).count); !items.empty())
-            lab::add(3, items[0].tag, T.kernel, {T.read, T.lands, T.due, T.released, T.send, T.delay, lab::clock()});
-        }
         spinner.spin_for(spin_after(*request, now), now);
         if (index == 0) latest.remember(*request);
       }
     } else if (!may_spin(index, now) || !spinner.spin_once()) {
       net::wait_readable({port->fd(), stopped_.fd()}, std::min(port->next_due(), count.next_due()));
-    } else if (latest.rehearsal() && !lab::knob('r') && sharing_ == 1 && port->next_due() == kNever &&
+    } else if (latest.rehearsal() && sharing_ == 1 && port->next_due() == kNever &&
                spinner.rehearsal_due(now)) {
       serve_(*port, *latest.rehearsal(), options_.traffic, now);
     }

@@ -23,7 +23,6 @@ struct Delivery {
   Instant arrived{};  // Off the link, however much later a thread took it.
   uint32_t stamp_ns = 0;
   QueueEcho echo;
-  int64_t kernel = 0, read = 0, lands = 0;
 
   [[nodiscard]] bool is_marked() const {
     const bool is_ping = purpose == Purpose::ping || purpose == Purpose::ping_echo;

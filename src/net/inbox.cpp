@@ -1,4 +1,3 @@
-#include "base/lab.h"
 #include "net/inbox.h"
 
 #include <cstring>
@@ -18,9 +17,6 @@ std::optional<Delivery> Inbox::receive(Gate& gate) {
     // A system call now, or the bookkeeping afterwards, would make the message later than the link says.
     if (auto released = delay_line_.empty() ? std::nullopt : delay_line_.release(clock_now() + kAboutDue)) {
       while (clock_now() < released->due) continue;
-      lab::T.kernel = released->kernel; lab::T.read = released->read; lab::T.lands = released->lands;
-      lab::T.due = lab::ns(released->due); lab::T.released = lab::clock();
-      if (released->message.size() > 4000 && released->purpose == Purpose::sealed_reply && traffic_of(released->lane) == Traffic::bulk) lab::add(8, released->message.size(), released->kernel, {released->read, released->lands, lab::T.due, lab::T.released, released->lane, released->from.port});
       return released;
     }
     if (unread_.empty()) read_socket();
@@ -35,7 +31,7 @@ std::optional<Delivery> Inbox::receive(Gate& gate) {
 // Asking the kernel for times of arrival slows a service's miss, and a thread that polls knows them anyway.
 void Inbox::read_socket() {
   const Instant now = clock_now();
-  const bool knows_arrival = lab::knob('j') && socket_.traffic() == Traffic::urgent && now - found_empty_at_ < kJustNow;
+  const bool knows_arrival = socket_.traffic() == Traffic::urgent && now - found_empty_at_ < kJustNow;
   if (knows_arrival) arrived_ = found_empty_at_;
   unread_ = socket_.receive(*received_, from_, knows_arrival ? nullptr : &arrived_);
   if (unread_.empty()) found_empty_at_ = now;
@@ -62,7 +58,6 @@ std::optional<Delivery> Inbox::examine(const Piece& piece, Gate& gate) {
     std::memcpy(assembled_->data(), message.data(), message.size());
     delivery->message = {assembled_->data(), message.size()};
   }
-  delivery->kernel = lab::ns(arrived_); delivery->read = lab::clock(); delivery->lands = delivery->read + piece.envelope.delay_ns;
   delay_line_.hold(*delivery, in_received ? received_ : assembled_,
                    clock_now() + Duration(piece.envelope.delay_ns));
   return std::nullopt;

@@ -1,4 +1,3 @@
-#include "base/lab.h"
 #include "net/outbound.h"
 
 #include <spdlog/spdlog.h>
@@ -145,7 +144,6 @@ void transmit(const UdpSocket& socket, InjectedLink* link, Session& session, con
     const std::optional<Duration> delay =
         link->depart(size, clock_now(), message.marked_alone || goes_first(traffic_of(message.lane)));
     if (!delay) return;
-    lab::T.send = lab::clock(); lab::T.delay = delay->count();
     envelope.delay_ns = static_cast<uint32_t>(std::min<int64_t>(delay->count(), UINT32_MAX));
   }
   envelope.tag =

@@ -1,4 +1,3 @@
-#include "base/lab.h"
 #include "net/udp_socket.h"
 
 #include <fcntl.h>
@@ -164,13 +163,11 @@ void UdpSocket::note_arrivals() {
 std::span<std::byte> UdpSocket::receive(std::span<std::byte> buffer, Address& from, Instant* arrived) const {
   SocketAddress name;
   socklen_t size = SocketAddress::kSize;
-  const bool plain = class_ == Traffic::urgent && lab::knob('i');
-  const ssize_t received = notes_arrivals_ && arrived != nullptr && !plain
+  const ssize_t received = notes_arrivals_ && arrived != nullptr
                                ? receive_timed(fd(), buffer, name, *arrived)
                                : recvfrom(fd(), buffer.data(), buffer.size(), 0, name.get(), &size);
   if (received <= 0) return {};
   from = name.address();
-  if (plain && arrived) *arrived = clock_now();
   return buffer.first(received);
 }
 

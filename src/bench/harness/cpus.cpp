@@ -29,7 +29,7 @@ void confine_thread(pid_t thread, const Cpus& cpus) {
 Machines Machines::divide() {
   const Cpus all = allowed_cpus();
   if (all.size() < 4) return {all, all};
-  const auto border = all.end() - (all.size() == 20 ? 6 : std::ssize(all) / 4);
+  const auto border = all.end() - (std::ssize(all) / 4);
   return {{all.begin(), border}, {border, all.end()}};
 }
 

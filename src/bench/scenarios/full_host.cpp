@@ -1,4 +1,3 @@
-#include "base/lab.h"
 #include "bench/scenarios/full_host.h"
 
 #include <csignal>
@@ -102,7 +101,6 @@ Trial measure(const std::string& phase, Jobs& jobs, const Setup& setup, const Fu
   const pid_t victim = cluster.pids(killing ? "donors" : "hosts").front();
   Watch watch(jobs, Grouping::by_kind);
   const Instant start = clock_now();
-  lab::shared()->on = lab::shared()->count == 0 ? 0 : phase == "alone" ? 1 : killing ? 3 : 2;
   std::optional<Duration> repair;
   if (phase == "restarted") {
     kill_together({victim});
@@ -116,7 +114,6 @@ Trial measure(const std::string& phase, Jobs& jobs, const Setup& setup, const Fu
     }
   }
   jobs.run_for(start + setup.duration + (killing ? kGracePeriod : 0s) - clock_now());
-  lab::shared()->on = 0;
   Trial trial = watch.finish(phase);
   trial.repair = repair;
   return trial;

@@ -1,4 +1,3 @@
-#include "base/lab.h"
 #include "bench/workloads/driver.h"
 
 #include <absl/cleanup/cleanup.h>
@@ -91,10 +90,7 @@ class Driver {
       arrival = options_.rate > 0 ? arrival + poisson_gap(worker.dice(), options_.rate / options_.threads)
                                   : clock_now();
       wait_until(arrival);
-      const int64_t began = lab::clock(), before = worker.accesses();
       workload_.query(worker);
-      static thread_local int tid = gettid();
-      if (options_.kind == Kind::graph) lab::add(6, worker.accesses() - before, lab::ns(arrival), {began, lab::clock(), tid});
       worker.record_query(clock_now() - arrival);
     }
   }
@@ -127,7 +123,6 @@ Report drive(const WorkloadOptions& options, Duration duration, Meter& meter) {
 }  // namespace
 
 Report run_workload(const WorkloadOptions& options, Duration duration, Meter& meter) {
-  lab::shared();
   if (options.pages_for_each_thread() < 2)
     give_up("--size must give each of the {} threads two pages", options.threads);
   switch (options.kind) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/lab.h"
 #include "base/dice.h"
 #include "bench/measure/meter.h"
 
@@ -21,17 +20,9 @@ class Worker {
   // Times one access. `touch` uses the page at `address`, and says whether it held what it should.
   template <typename Touch>
   void access(Intent intent, const void* address, Touch touch) {
-    asm volatile("wrgsbase %0" ::"r"(0L));
-    const int cpu = sched_getcpu();
-    const uint64_t tsc = __builtin_ia32_rdtsc();
     const Instant start = clock_now();
     const bool right = touch();
     const Duration took = clock_now() - start;
-    if (took >= 4us && took < 100ms) {
-      uint64_t gs; asm volatile("rdgsbase %0" : "=r"(gs));
-      const auto at = [&](uint64_t x) -> int64_t { return gs == 0 ? 0 : ((x - (tsc >> 5)) & 0x7fffff) * 32 / 2.596; };
-      lab::add(1, reinterpret_cast<uintptr_t>(address) >> 12 & 0x1ffffff, lab::ns(start), {took.count(), intent == Intent::write, at(gs), at(gs >> 23), cpu, tid_});
-    }
     ++accesses_;
     (intent == Intent::read ? mine_.timings.reads : mine_.timings.writes).record(took);
     if (took >= kFastestMiss) record_if_missed(took);
@@ -54,7 +45,6 @@ class Worker {
   Meter::Thread& mine_;
   uint32_t index_;
   Dice dice_;
-  int tid_ = gettid();
   uint64_t accesses_ = 0;
 };
 

@@ -111,7 +111,7 @@ bool PageRemover::prepare_for(uint32_t evictor) {
 
 void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, uint32_t evictor) {
   const auto offer_core = [&] {
-    if (order.offers && !channel.pause.wanted) offers_[evictor].offer_if_due();  // A paused process would wait for it.
+    if (!channel.pause.wanted) offers_[evictor].offer_if_due();  // A paused process would wait for it.
   };
   offer_core();
   Drops drops;

@@ -137,10 +137,8 @@ void on_sigsys(int /*signal*/, siginfo_t* info, void* saved) {
   if (info->si_code == kFromSeccomp && info->si_errno == kTrapTag)
     return run_with_room(context, [&] { serve(info->si_syscall, context, admit_only_discarded(context)); });
   if (!is_nudge(*info)) return deliver(*info, context);
-  const uint64_t entered = __rdtsc() >> 5 & 0x7fffff;
   if (!nudged_page_has_come()) admit_only_discarded(context);  // That takes several system calls.
   await_nudged_page(context.uc_stack);
-  asm volatile("wrgsbase %0" ::"r"(entered | (__rdtsc() >> 5 & 0x7fffff) << 23));
 }
 
 SignalAction own_action() {

@@ -1,4 +1,3 @@
-#include "base/lab.h"
 #include "host/daemon/pool_threads.h"
 
 #include <spdlog/spdlog.h>
@@ -10,7 +9,6 @@
 #include "base/scheduling.h"
 #include "base/spinner.h"
 #include "base/thread_room.h"
-#include "host/daemon/warm_frame.h"
 #include "host/link/reply_joiner.h"
 
 namespace farfence::host {
@@ -84,21 +82,15 @@ class PoolThreads::Thread final : public Worker {
     set_precedence(kPrecedences[rank]);
     const std::stop_callback wake(stop, [&] { ring(); });
     Spinner spinner;
-    WarmFrame warm;
-    int prec = 0;
-    lab::shared();
     for (Instant idle_since = kNever; !stop.stop_requested();) {
-      if (const int p = lab::knob('p'); p != std::exchange(prec, p)) set_precedence((p >> rank & 1) ? Precedence::ordinary : kPrecedences[rank]);
       const bool worked = pool_.step(*this);
       const Instant now = clock_now();
       // A relief takes as long as a miss, so it is left to those whose own work is no more urgent.
       for (const Job job : std::span(kJobs).first(rank)) owner_.pools_[job].supervise(now);
       if (worked) {
         idle_since = kNever;
-        if (rank >= 2 && lab::knob('o')) sched_yield();
         continue;
       }
-      if (std::exchange(asked_, false) && lab::knob('w')) { warm.prepare(); lab::add(9, 0, lab::ns(now), {lab::clock()}); }
       idle_since = std::min(idle_since, now);
       spinner.spin_for(1s, now);
       const Pool::Rest rest = pool_.rest(*this, spinner.spinning(now) && owner_.has_spare_core_);
@@ -131,7 +123,6 @@ class PoolThreads::Thread final : public Worker {
   }
   void transmit(Address to, Traffic traffic, Bytes head, Bytes payload) override {
     port_->send(to, traffic, head, payload);
-    asked_ = traffic == Traffic::urgent;
   }
   [[nodiscard]] bool is_blocked() const override {
     return text_in(fmt::format("/proc/self/task/{}/stat", tid_.load())).find(") R ") == std::string::npos;
@@ -145,7 +136,6 @@ class PoolThreads::Thread final : public Worker {
   Pool& pool_;
   std::unique_ptr<net::CallerPort> port_;
   ReplyJoiner joiner_;
-  bool asked_ = false;
   SpinningMutex bell_mutex_;
   std::unique_ptr<Bell> bell_;
   std::atomic<int> tid_ = 0;

@@ -1,4 +1,3 @@
-#include "base/lab.h"
 #include "host/link/link_scheduler.h"
 
 #include <algorithm>
@@ -51,13 +50,7 @@ const LinkScheduler::Pace& LinkScheduler::pace_at(Instant now) const {
   static constexpr Pace kAmongUrgentReads{
       .share = 0.6, .burst = 20us, .pages_per_read = 5, .pages_per_write = 8, .stream_slowness = 7};
   if (!urgent_reads_about(now)) return kAlone;
-  static thread_local Pace pace;
-  pace = marks_work_.load(std::memory_order_relaxed) ? kBehindUrgentReads : kAmongUrgentReads;
-  if (auto n = lab::knob('a')) pace.pages_per_read = n;
-  if (auto n = lab::knob('b')) pace.pages_per_write = n;
-  if (auto n = lab::knob('c')) pace.stream_slowness = n;
-  if (auto n = lab::knob('f')) pace.share = n / 100.0;
-  return pace;
+  return marks_work_.load(std::memory_order_relaxed) ? kBehindUrgentReads : kAmongUrgentReads;
 }
 
 LinkScheduler::LinkScheduler(uint64_t bits_per_second)
@@ -187,7 +180,7 @@ size_t LinkScheduler::plan_turn(const Turn& turn, size_t queued, Rank rank, Inst
   constexpr Duration kStreamFor = 20ms;
   if (rank == Rank::batch && bytes_per_second_ >= kFastLink && turn.wait_per_page_ * queued >= kLongQueue)
     slow_streams_until_ = now + kStreamFor;
-  const bool streams = rank == Rank::batch && now < slow_streams_until_.load() && !lab::knob('s');
+  const bool streams = rank == Rank::batch && now < slow_streams_until_.load();
   return whole_messages_in(streams ? kLongestTurn / 2 : Duration{}, wire::kMaxPagesPerStream, now);
 }
 

@@ -1,4 +1,3 @@
-#include "base/lab.h"
 #include "host/paging/partition.h"
 
 #include <spdlog/spdlog.h>
@@ -88,7 +87,6 @@ void Partition::take_over() {
 }
 
 void Partition::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
-  const int64_t entered = lab::clock();
   prefetch_for_write(&context_.gate);
   context_.log.anticipate();
   FaultList rest(faults.begin(), faults.end());
@@ -104,13 +102,6 @@ void Partition::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
   frame_queue_.release(turns);
   tend_frame_queue();
   run(errands, lane, now);
-  if (context_.run.latency_class) {
-    for (const Page page : errands.missed) {
-      int64_t nudged = 0;
-      for (auto& f : faults) if (f.page == page && f.nudged) nudged = 1;
-      lab::add(2, page, lab::ns(now), {lab::T.send, lab::T.delay, lab::T.sent, nudged, entered});
-    }
-  }
   context_.count_faults(faults);
   const bool all_plain = (any || turns != 0) && rest.empty() && !faults_.any_waiting();
   if (all_plain && errands.all_asked && leave_log_to_upkeep(errands, now)) return;
@@ -194,7 +185,6 @@ void Partition::pass_or_lock(Work work) {
 
 void Partition::run(Errands& errands, Lane& lane, Instant now) {
   lane.outgoing.flush(lane.sender);
-  lab::T.sent = lab::clock();
   if (!errands.missed.empty()) context_.count_misses(errands.missed.size());
   deliver(errands.zeros, now);
   if (errands.writes.empty()) return;
@@ -376,14 +366,8 @@ void Partition::take_pages(Lane& lane, Instant now) {
   if (ReadAheadQueue::asked(lane.header)) return take_read_ahead(lane, now);
   Delivery delivery;
   bool all_good = false;
-  lab::T.opened = lab::clock();
   pass_or_lock([&] { all_good = loader_.claim(lane, delivery); });
-  auto& T = lab::T;
-  const int64_t claimed = lab::clock();
   deliver(delivery, now);
-  if (context_.run.latency_class && !delivery.items.empty())
-    lab::add(4, delivery.items[0].page, T.kernel, {T.read, T.lands, T.due, T.released, T.opened, claimed, T.mapped, lab::clock()});
-  if (!context_.run.latency_class) lab::add(7, delivery.items.size(), claimed, {0});
   if (all_good) return;
   const Lock lock(mutex_);
   take_failures(lane, now);
@@ -396,7 +380,6 @@ void Partition::take_read_ahead(Lane& lane, Instant now) {
   const Instant next_turn = ahead.next_turn();
   if (!context_.frozen() && !loader_.claim(lane, delivery)) take_failures(lane, now);
   ahead.on_reply(lane);
-  lab::add(7, delivery.items.size(), lab::ns(now), {1});
   const bool window_opened = ahead.next_turn() < next_turn;
   lock.unlock();
   deliver(delivery, now);
@@ -418,7 +401,6 @@ void Partition::take_failures(const Lane& lane, Instant now) {
 void Partition::deliver(Delivery& delivery, Instant now) {
   if (delivery.items.empty()) return;
   delivery.map_into(context_.space);
-  lab::T.mapped = lab::clock();
   pass_or_lock([&] { loader_.finish(delivery, now); });
   delivery.wake_the_rest(context_.space);
   wake_after_calls();

@@ -1,4 +1,3 @@
-#include "base/lab.h"
 #include "host/pools/pool.h"
 
 #include <thread>
@@ -26,10 +25,7 @@ bool Pool::step(Worker& worker) {
   report_for_work(worker, now);
 
   // 1. Replies come first, since each may end a miss. Off duty, a worker takes only its own.
-  if (!lab::knob('q') || !worker.polling_ || worker.unanswered_ != 0 || now - worker.read_at_ > 20us) {
-    if (take_reply(worker, worker, now)) return true;
-    worker.read_at_ = now;
-  }
+  if (take_reply(worker, worker, now)) return true;
   if (!worker.on_duty_) return false;
 
   // 2. Nobody else is reading the sockets of workers that are held up.
@@ -130,7 +126,7 @@ Pool::Signals Pool::look_for_work(Worker& worker, Instant now) {
   ++worker.scans_;
   if (const PoolMember* hinted = watched_.take_next(worker.scan_from_)) found.push_back({hinted->number_});
   ++worker.scans_;
-  if (worker.polling_ && now - worker.listened_at_ < (found.empty() && !lab::knob('h') ? kListenEvery : kListenWhenBusyEvery))
+  if (worker.polling_ && now - worker.listened_at_ < (found.empty() ? kListenEvery : kListenWhenBusyEvery))
     return found;
   worker.listened_at_ = now;
   for (const Signal& signal : system_.take_signals()) {
@@ -236,7 +232,7 @@ Pool::Rest Pool::rest(Worker& worker, bool may_spin) {
   // A worker that goes on polling or lingering needs no lock.
   const auto polls = [&] { return may_spin && worker.on_duty_ && worth_polling_; };
   if (polls() && worker.polling_) return {};
-  const bool lingers = may_spin && worker.on_duty_ && now - worker.worked_at_ < settings_.linger && !(lab::knob('l') && settings_.staffing.margin == 0.5);
+  const bool lingers = may_spin && worker.on_duty_ && now - worker.worked_at_ < settings_.linger;
   if (lingers && !worker.polling_ && !worth_polling_) return {};
 
   Rings rings;
@@ -301,16 +297,9 @@ void Pool::follow_load(Instant now, Rings& rings) {
   window_ends_.store(load_.window_ends(), std::memory_order_relaxed);
   worth_polling_ = load_.visits_per_second() >= settings_.polls_from;
   if (load_.visits_per_second() >= kFewestVisitsInUse) in_use_until_ = now + kInUseFor;
-  const bool beside_services =
-      std::ranges::any_of(of_services_, [&](const Pool* pool) { return now < pool->in_use_until_.load(); });
-  auto [most, margin] = beside_services ? settings_.beside_services : settings_.staffing;
-  unsigned least = 1;
-  if (auto n = lab::knob('m'); n && of_services_.empty()) margin = n / 10.0;
-  if (of_services_.empty()) lab::add(10, roster_.wanted(), lab::ns(now), {});
-  if (auto n = lab::knob('d'); n && settings_.staffing.margin == 1) most = n;
-  if (auto n = lab::knob('e'); n && of_services_.empty()) least = most = n;
+  const auto [most, margin] = staffing_at(now);
   saturated_ = saturated_.load() + (so_far.busy - std::exchange(busy_counted_, so_far.busy)) / most;
-  roster_.want(std::clamp(load_.threads_needed(margin), least, most), now, rings);
+  roster_.want(std::clamp(load_.threads_needed(margin), 1U, most), now, rings);
   if (roster_.short_handed()) system_.on_short_handed();
   stop_watching([&](const PoolMember& member) {
     return !member.takes_hints() || now - member.visited_at_.load() > kWatchIdleFor;

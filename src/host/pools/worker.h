@@ -46,7 +46,6 @@ class Worker : private Sender {
   Lane lane_;
   Instant worked_at_{};
   Instant listened_at_{};
-  Instant read_at_{};
   Instant asked_at_{};
   size_t scan_from_ = 0;
   absl::flat_hash_map<uint32_t, PoolMember*> known_;  // Valid until the pool closes another member.

@@ -1,4 +1,3 @@
-#include "base/lab.h"
 #include "host/daemon/arena/nudges.h"
 
 #include <linux/perf_event.h>
@@ -99,11 +98,6 @@ void Nudges::read_faults(std::vector<Fault>& faults, Instant now) {
     const uint32_t answer = answer_for(address);
     const Instant last_used_at = counter.used_at;
     judge(counter, address, answer, now);
-    if (const int k = lab::knob('k'); k != std::exchange(counter.slice, k)) {
-      struct { uint32_t size = 48, policy = 0; uint64_t flags = 0; int32_t nice = 0; uint32_t priority = 0; uint64_t runtime = 0, deadline = 0, period = 0; } a;
-      a.runtime = k * 1000;
-      syscall(SYS_sched_setattr, counter.outer_tid, &a, 0);
-    }
     ask_for_review(now);
     if (counter.muted) continue;
     channel_.nudges.answers[counter.slot].word.store(answer, std::memory_order_release);
@@ -257,6 +251,7 @@ void Nudges::add_counter(int pid, Instant now) {
   if (fd && *fd &&
       mmap(ring(*index), kRingBytes, PROT_READ, MAP_SHARED | MAP_FIXED, fd->get(), 0) == MAP_FAILED)
     fd = fail_errno("cannot map a counter of page faults");
+  if (fd && *fd) shorten_slice(outer);
   lock.lock();
   adding_ = false;
   if (!fd) {

@@ -48,7 +48,6 @@ class Nudges {
     int outer_tid = 0;
     uint32_t slot = 0;
     bool muted = true;
-    int slice = 0;
     int credit = 0;  // Faults that were ours, less those that were not.
     uint64_t last_address = 0;
     uint32_t last_answer = 0;

@@ -1,4 +1,3 @@
-#include "base/lab.h"
 #include "host/paging/evicting/eviction.h"
 
 #include <algorithm>
@@ -438,7 +437,6 @@ void Eviction::issue(std::span<const Victim> victims) {
     if (each.action == Action::move) context_.table.inherited.release(each.pages, context_.space);
   }
   order.step_count = steps;
-  order.offers = lab::knob('v') > (context_.run.latency_class ? 1 : 0);
   orders_[free].victims.assign(victims.begin(), victims.end());
   announce(free);
 }

@@ -1,4 +1,3 @@
-#include "base/lab.h"
 #include "host/paging/fetching/first_writes.h"
 
 namespace farfence::host {
@@ -34,11 +33,7 @@ PageRange FirstWrites::run_from(Page first) const {
 }
 
 void FirstWrites::lift() {
-  for (Lift& lift : lifts_) {
-    const int64_t t = lab::clock();
-    lift.done = context_.space.unprotect(lift.pages);
-    if (context_.run.latency_class) lab::add(5, lift.pages.first, t, {lab::clock()});
-  }
+  for (Lift& lift : lifts_) lift.done = context_.space.unprotect(lift.pages);
 }
 
 void FirstWrites::finish() {
