@@ -84,7 +84,7 @@ void Userfault::set_channel(channel::Channel* channel, std::function<void()> on_
       channel->striping.of_extent[extent].store(stripe, std::memory_order_relaxed);
   }
   previews_ = channel != nullptr ? &channel->previews : nullptr;
-  paused_.reset();
+  if (channel == nullptr) paused_.reset();
   if (channel != nullptr) paused_.emplace(channel->pause, std::move(on_due));
   removals_.reset();
   if (channel != nullptr && channel->removals.reported) removals_.emplace(channel->removals, arena_);
