@@ -61,4 +61,5 @@ Ten seconds in, it ran `status`, `explain` and `top`. It wrote down all four dia
 `explain` alone named each cause, and `status` said OK in all four. Two things still misled:
 
 - The service that lacked a core was told, in the last line, that it needs about `--reserve 4M`. That is the very size that slows it in the last case. The advice goes by the present rate of misses, which the wait had lowered.
+  `explain` now says to mend the wait first, as a repeat of this case confirmed. `advised_reserve_bytes` is unchanged.
 - Beside the stopped daemon, the table showed a slowdown of 1.08, while `top` showed a stall of 40%.
