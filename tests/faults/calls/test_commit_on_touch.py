@@ -167,7 +167,17 @@ def test_a_parent_keeps_its_grants_and_a_fork_takes_room_for_dirty_pages(make_ri
 def test_a_parent_waits_out_a_donors_absence_before_it_has_a_child_killed(make_rig):
     rig = make_rig(donors=4, donor_mib=128)
     rig.kill("donor3")
-    parent = start(rig, "allocate(24)", "write(24, 1)", "has(24, 1)", "fork('has(24, 1)')")
+    parent = start(rig, "allocate(24)", "write(24, 1)")
+
+    def fork_shares_an_extent():
+        """It takes room at once for each extent that has a dirty page, and now and then all have one."""
+        do(parent, "has(24, 1)", "fork('has(24, 1)')")
+        held = {each["pid"]: each["committed_bytes"] for each in rig.partitions()}
+        if held[int(ask(parent, "children[0][0]"))] < held[parent.pid]:
+            return True
+        do(parent, "reap()")
+
+    wait_until(fork_shares_an_extent)
     ballast = fill_donors(rig)
     tell(parent, "write(24, 2)")
     wait_until(lambda: any(each["waits_for"] == "room on the donors" for each in rig.partitions()))
