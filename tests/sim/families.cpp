@@ -39,7 +39,8 @@ void rewrite_during_a_pause(World& world) {
   const Process& process = *world.hosts.front().state().processes.front();
   Program& parent = *process.program;
   const auto finish = [&] {
-    for (const Instant start = stage.now(); !parent.idle() && !process.has_exited; stage.schedule.run_for(50ms))
+    for (const Instant start = stage.now(); !parent.idle() && !process.has_exited;
+         stage.schedule.run_for(50ms))
       require(stage.now() - start < 30s, "progress: a parent waits for{}", parent.what_it_waits_for());
   };
   finish();
