@@ -75,3 +75,18 @@ Swap is a setting of the whole machine, so on a shared one it can only be tried 
 
 The kernels and the programs' versions differ too. farfence seals pages and spins, while swap does neither and wakes other processes. So their ratio there could be off by four times, in either direction.
 Debian 13's kernel also lacks the version 1 memory controller, which `scripts/swap-over-nbd` uses. [The figures of 0.3.0](figures-0.3.md) remain the only comparison.
+
+## 0.6.0 on 6.12
+
+These ran in the same emulated guest, on a busy machine, and before the release's last changes to the speed of a miss.
+
+| What | Result |
+|---|---|
+| `scripts/guest`, twice | 15 passed and one failed as expected. The second time `test_compaction` failed too, since the kernel moved none of its pages in 30 s |
+| A real shutdown, once, while a program slept 150 s and then read its memory | The host daemon outlasted it, and the memory was right. The donors on that machine were ordered to stop last |
+| 64 threads with 30% writes: plain, by touch, with three copies, compressed and as batch work | No wrong read |
+| 29 fault tests of forks, touch and stripes | 22 passed, and seven met their limit of 60 s. Four of those passed on a quieter machine |
+
+The other three are the cases of `test_without_the_option_a_refusal_names_it`, which never passed there. They run Python in 2 MiB, and one took 51 s to come to its refusal, which was right. So emulation is the likely cause, but that is not shown.
+
+The first run found two things. `doctor` called slow paging a hang. And the tests' service had come to be too small to attach, so it outlived restarts without being paged.
