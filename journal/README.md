@@ -172,7 +172,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [half-speed](half-speed.md), [starved-machines](starved-machines.md) | Fault tests on slow and crowded machines |
 | [strict-again](strict-again.md), [second-reading](second-reading.md), [second-reading-0.6](second-reading-0.6.md), [second-reading-room](second-reading-room.md) | Tests that had been loosened, and what that hid |
 | [fault-check](fault-check.md), [final-check](final-check.md), [promise-check-0.4](promise-check-0.4.md) | Independent checks of the promises |
-| [check-0.6-programs](check-0.6-programs.md), [check-0.6-daemons](check-0.6-daemons.md), [check-0.6-miss-path](check-0.6-miss-path.md), [check-0.6-copies-and-room](check-0.6-copies-and-room.md) | Independent checks of 0.6.0 |
+| [check-0.6-programs](check-0.6-programs.md), [check-0.6-daemons](check-0.6-daemons.md), [check-0.6-miss-path](check-0.6-miss-path.md), [check-0.6-copies-and-room](check-0.6-copies-and-room.md), [check-0.6-release](check-0.6-release.md) | Independent checks of 0.6.0 |
 
 ## Measurements
 
