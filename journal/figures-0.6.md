@@ -1,0 +1,91 @@
+# The runs behind 0.6.0's figures
+
+[The manual](../docs/performance.md) has the method and the ranges. Here each cell has the three runs in order. The old side is `f988798` with [the later benchmarks](baselines-0.5.md), which also drove the first working version, `6e59850`.
+Each series had a fresh, idle guest. Phases lasted only 1-2 s, so small differences mean little. None of the slowdowns has been traced.
+
+## The full host
+
+The new side had the speed changes of `b758cb74`, merged just before that commit. The hypervisor was busy in the first run of each side: its vCPUs waited 43-75 s in all, against 1-6 s later.
+
+| Phase | Side | Access p99, µs | Query p99, µs | Its worst second | Fetched, GiB/s |
+|---|---|---|---|---|---|
+| Alone | New | 65 53 52 | 737 598 639 | 745 606 647 | |
+| | Old | 76 63 56 | 762 664 590 | 803 696 606 | |
+| | First | 197 170 147 | 1835 1638 1278 | 1851 1753 1294 | |
+| Scans | New | 85 77 84 | 958 885 999 | 967 893 999 | 1.33 1.57 1.49 |
+| | Old | 91 83 80 | 1327 958 975 | 1409 975 975 | 1.34 1.57 1.60 |
+| | First | 393 291 303 | 12714 7995 6554 | 12845 8389 6685 | 1.69 1.72 1.73 |
+| Killed | New | 85 83 83 | 999 934 999 | 1098 1016 1147 | 1.22 1.41 1.36 |
+| | Old | 102 92 88 | 2949 1393 1196 | 8323 2458 2015 | 1.32 1.51 1.55 |
+| | First, not until repaired | 401 319 291 | 18874 10355 7274 | 25166 16253 10224 | 1.71 1.72 1.73 |
+| Two classes | New | 79 74 71 | 1065 1032 1008 | 1065 1032 1065 | 2.52 2.58 1.92 |
+| Alone, 64 MiB | New | 59 48 55 | 639 475 557 | 639 483 565 | |
+| | Old | 69 66 52 | 680 664 500 | 696 672 504 | |
+| Look-ups | New | 74 77 77 | 1393 696 713 | 1442 696 729 | 0.26 0.36 0.36 |
+| | Old | 188 176 172 | 2228 1638 1343 | 2294 1671 1360 | 0.31 0.36 0.37 |
+| Look-ups, killed | New | 73 76 79 | 1196 696 721 | 1343 721 754 | 0.24 0.31 0.30 |
+| | Old | 186 178 172 | 2261 1606 1393 | 2523 1901 1524 | 0.32 0.36 0.38 |
+| Joins | New | 76 71 70 | 885 729 770 | 885 754 770 | 0.20 0.20 0.20 |
+| | Old | 76 81 78 | 942 885 844 | 958 909 860 | 0.26 0.29 0.27 |
+| Flood | New | 82 82 78 | 983 844 819 | 1024 868 827 | 0.35 0.40 0.41 |
+| | Old | 279 258 246 | 4325 3703 3867 | 4522 3867 3965 | 0.08 0.09 0.09 |
+| Large, alone | New | 60 50 48 | 762 606 573 | 778 614 573 | |
+| Large, scans | New | 95 92 84 | 1507 2064 1589 | 1638 2327 1819 | 0.51 0.67 0.50 |
+| Large, killed | New | 93 84 91 | 1720 1393 1753 | 2228 1737 2163 | 0.52 0.63 0.61 |
+| Few, from the second series | New | 88 89 81 | 1786 1655 1327 | 2081 2032 1343 | 0.63 0.49 0.66 |
+| | Old | 92 98 92 | 2097 2064 2163 | 2195 2163 2523 | 0.96 0.82 0.90 |
+
+Look-ups had `--job-size 256M`. Large is `--services 3 --threads 8 --rate 6000 --size 2G --jobs 2 --job-size 10G --donors 8 --warm-up 1`, and few is that with `--size 256M --job-size 1G`.
+The joins finished 0.5, 1.0 and 2.0 queries a second, against 2.0, 2.0 and 2.5.
+
+## The second series
+
+The new side is `f3a4a111`. The time limit ended the old side's second run of `speed` just after it had printed its figures, and left that side no time for `stalls`.
+
+| Measure | New | Old |
+|---|---|---|
+| Valkey: thousand queries a second | 23.1 24.9 23.0 | 21.1 20.3 20.9 |
+| Its p99, ms | 0.56 1.61 12.1 | 3.7 0.92 6.29 |
+| Memcached: thousand queries a second | 81.2 77.6 83.3 | 47.5 51.2 52.6 |
+| Its p99, ms | 0.60 0.75 0.61 | 1.02 1.11 0.84 |
+| Thousand misses a second: 16; 256; 1,000 readers | 194 186 205; 324 310 326; 92 88 94 | 68 55 71; 45 38 48; 55 54 55 |
+| With writes | 87 55 92; 149 115 165; 31 36 26 | 46 34 47; 30 24 26; 16 17 19 |
+| Donor: most reads, thousands | 328 399 351 | 116 105 108 |
+| Their p99 at 10,000; 200,000, µs | 62 105 72; 103 150 118 | 66 66 74; unanswered |
+| Access p99, unmodified, µs | 44.5 36.9 39.4 | 34.3 32.5 35.3 |
+| With `farfence_fetch`; `farfence_read` | 35.8 33.8 35.8; 34.8 29.4 30.0 | 30.2 34.3 33.3; 27.9 30.5 29.4 |
+| Forward scan; rewriting, GiB/s | 2.24 2.20 2.24; 0.93 0.95 1.03 | 2.51 2.29 2.56; 1.21 1.03 1.19 |
+| Stall in `fork`; `munmap`, ms | 10.1 42.5 16.6; 2.1 1.7 2.4 | |
+
+## The second machine
+
+Frames, column scans, failures, the demo, Valkey's graph, two cores and whole jobs ran once or twice on another such guest, with no old side. Its load average was 49 as the first column scans began, just after a run of the tests.
+It was 4-19 at the other starts, with two or three threads runnable. The demo's hit rates were 97.3% alone, 35.8% without the fence and 97.3% with it.
+
+A linter ran during 46 s of the whole jobs. The series for igraph had not ended after 260 s and was killed, so it has no figures. What it left behind may have slowed the second runs and the one on two cores.
+The second run of column scans was cut off after 90 s.
+
+## Earlier figures
+
+These are 0.4.0's, and were not measured again.
+
+A Java service with G1's defaults and half its memory had a query p99 of 17-74 ms.
+
+Writes wait up to **0.46 s** for a donor that fails just after answering late. A new 256 MiB reservation takes 72-**125** ms from clean pages and **246-293** ms from dirty ones, where the link needs 170.
+
+On full links of 0.5-1 Gbit/s, a batch program's child of `fork` has waited **2.6 s** for a frame, and one of 300 threads with 1 MiB of cache **1.9 s**.
+
+With eight fleets on an 8-core guest, a slow or firewalled donor stalled an access for 0.24 s in the median run, and 0.53 s in the worst of thirty. On a machine starved of cores, stalls reached
+**1.4 s**. [The journal](late-donors.md) has the runs, and [scale.md](../docs/scale.md) has the misses on sixty hosts.
+
+### Busy neighbours
+
+`crowded_host.py` ran five times, and `births.py` three. Both are in `tests/scale`. When the hypervisor is busy, [every figure is worse](processor.md).
+
+| A service | ms | Target |
+|---|---|---|
+| Query p99 as 47 batch programs start | 4.2-8.3 | 3x native (3.3-6.1) |
+| Beside `fork` and `mprotect` of 2 GiB | 0.43 (0.36-**0.58**) | 1.5x alone (0.31-0.36) |
+| Under a CPU quota of 0.7 | 0.40-0.47 | 1.5x no quota (0.40-0.43) |
+| Longest `fork` beside 24 shells | 19-35 | 50 |
+| The same beside eight forkers | 23-36 | 50 |
