@@ -30,6 +30,7 @@ It left these leads, none of them traced:
 ## The full run
 
 This is **one run** of `cdfdd7c5`, on virtual AMD machines whose speeds can differ twofold. `link` was not set. The fleet was 74% full.
+**That is not the final code.** The last changes to scheduling, polling and the length of writes (`864dac2f` to `b758cb74`) came after it, and have not run on separate machines.
 
 Each host ran `tests/scale/load.py`: 36 graph services of 8 or 32 MiB with a quarter reserved, eight small scans, and four recorders. Some of each had three copies, or `touch`, or both.
 That is 1,120 queries a second, **far below a full host's load**. One host also had the scan of 100 GiB, with no limit, in 2 GiB of cache.
