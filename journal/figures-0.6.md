@@ -63,6 +63,7 @@ Frames, column scans, failures, the demo, Valkey's graph, two cores and whole jo
 It was 4-19 at the other starts, with two or three threads runnable. The demo's hit rates were 97.3% alone, 35.8% without the fence and 97.3% with it.
 
 A linter ran during 46 s of the whole jobs. The series for igraph had not ended after 260 s and was killed, so it has no figures. What it left behind may have slowed the second runs and the one on two cores.
+It was no hang: run again beside a build, the series ended in under five minutes, with the right output. Its native time was too disturbed to compare with.
 The second run of column scans was cut off after 90 s.
 
 ## Earlier figures
