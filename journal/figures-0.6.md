@@ -59,12 +59,11 @@ The new side is `f3a4a111`. The time limit ended the old side's second run of `s
 
 ## The second machine
 
-Frames, column scans, failures, the demo, Valkey's graph, two cores and whole jobs ran once or twice on another such guest, with no old side. Its load average was 49 as the first column scans began, just after a run of the tests.
+Frames, column scans, failures, the demo, Valkey's graph, two cores and whole jobs ran one to three times on another such guest, with no old side. Its load average was 49 as the first column scans began, just after a run of the tests.
 It was 4-19 at the other starts, with two or three threads runnable. The demo's hit rates were 97.3% alone, 35.8% without the fence and 97.3% with it.
 
-A linter ran during 46 s of the whole jobs. The series for igraph had not ended after 260 s and was killed, so it has no figures. What it left behind may have slowed the second runs and the one on two cores.
-It was no hang: run again beside a build, the series ended in under five minutes, with the right output. Its native time was too disturbed to compare with.
-The second run of column scans was cut off after 90 s.
+A linter ran during 46 s of the whole jobs. A limit of 260 s was too short for the five trials of igraph, so it has no figures. The idle cluster that it left behind may have slowed the later runs and the one on two cores.
+The later runs of column scans were cut off after 90 s.
 
 ## Earlier figures
 
