@@ -1,5 +1,6 @@
-add_library(farfence_base STATIC cgroups.cpp log_writer.cpp mapping.cpp memory_limit.cpp units.cpp)
+add_library(farfence_base STATIC cgroups.cpp log_writer.cpp mapping.cpp memory_limit.cpp side_thread.cpp units.cpp)
 target_link_libraries(farfence_base PUBLIC fmt::fmt spdlog::spdlog Threads::Threads PRIVATE absl::strings)
+farfence_unit_test(side_thread_test SOURCES side_thread_test.cpp LIBRARIES farfence_base)
 farfence_unit_test(spinner_test SOURCES spinner_test.cpp LIBRARIES farfence_base)
 farfence_unit_test(units_test SOURCES units_test.cpp LIBRARIES farfence_base)
 farfence_unit_test(histogram_test SOURCES histogram_test.cpp LIBRARIES farfence_base)

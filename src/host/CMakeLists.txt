@@ -86,6 +86,7 @@ add_library(farfence_host STATIC
   daemon/host_daemon.cpp
   daemon/local_memory.cpp
   daemon/java_options.cpp
+  daemon/operators_port.cpp
   daemon/pool_threads.cpp
   daemon/wait_watch.cpp
   daemon/processes/admission.cpp
@@ -108,7 +109,9 @@ add_library(farfence_host STATIC
   daemon/refusal_log.cpp
   daemon/stalls/core_waits.cpp
   daemon/stalls/stall_watch.cpp
+  state/daemon_lock.cpp
   state/living_programs.cpp
+  state/remains.cpp
   state/run_file.cpp
   state/state_dir.cpp
   state/succession.cpp)

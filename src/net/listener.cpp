@@ -233,7 +233,8 @@ class UdpListener final : public Listener {
 }  // namespace
 
 Result<std::unique_ptr<Listener>> Listener::create(const Options& options) {
-  auto control = UdpSocket::bind(options.address);
+  auto control = options.bound_socket < 0 ? UdpSocket::bind(options.address)
+                                          : UdpSocket::share(options.bound_socket, options.address);
   FARFENCE_TRY(control);
   auto bulk = UdpSocket::bind({options.address.ip, 0});
   FARFENCE_TRY(bulk);

@@ -64,6 +64,7 @@ class Listener {
     // A class that has none of its own comes to the control socket.
     uint32_t urgent_sockets = 0;
     uint32_t batch_sockets = 0;
+    int bound_socket = -1;  // One that has the address already.
   };
 
   static Result<std::unique_ptr<Listener>> create(const Options& options);

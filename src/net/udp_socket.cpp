@@ -117,6 +117,10 @@ bool forbid_fragments(const Fd& fd, Ip ip) {
 
 Result<UdpSocket> UdpSocket::bind(Address address) { return set_up(open_bound(address), address); }
 
+Result<UdpSocket> UdpSocket::share(int bound, Address address) {
+  return set_up(Fd(fcntl(bound, F_DUPFD_CLOEXEC, 0)), address);
+}
+
 Result<UdpSocket> UdpSocket::twin() const {
   return set_up(set_option(fd_, SOL_SOCKET, SO_REUSEPORT, 1) ? open_bound(address_, /*shared=*/true) : Fd(),
                 address_);

@@ -21,6 +21,8 @@ class UdpSocket {
   enum class Sent : uint8_t { yes, too_large, segments_refused };
 
   static Result<UdpSocket> bind(Address address);
+  // By another descriptor of a socket that is bound there.
+  static Result<UdpSocket> share(int bound, Address address);
 
   // Another socket at the same address; see steering.h. `bind` still finds that address taken.
   [[nodiscard]] Result<UdpSocket> twin() const;

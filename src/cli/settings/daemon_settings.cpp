@@ -8,6 +8,7 @@
 #include "base/geometry.h"
 #include "base/proc_files.h"
 #include "base/scheduling.h"
+#include "base/side_thread.h"
 #include "base/units.h"
 #include "cli/terminal.h"
 #include "net/address.h"
@@ -69,7 +70,8 @@ template <typename NodeOptions>
 Result<NodeOptions> node_from(const Settings& settings) {
   const auto listen = settings.resolve("listen");
   FARFENCE_TRY(listen);
-  const Seeds seeds = resolve_seeds(settings, listen->ip);
+  // It remembers its donors' addresses, and keeps trying the names.
+  const Seeds seeds = resolve_seeds(settings, listen->ip, /*patience=*/1s);
   FARFENCE_TRY(check_addresses(settings, *listen, seeds.addresses));
   if (settings.has("link") && settings.get<uint64_t>("link") < kLeastLinkRate) {
     return settings.blame("link", "the least is " + format_rate(kLeastLinkRate));
@@ -106,14 +108,25 @@ std::vector<host::StandingReservation> reservations_from(const Settings& setting
 
 }  // namespace
 
-Seeds resolve_seeds(const Settings& settings, std::optional<Ip> called_from) {
+Seeds resolve_seeds(const Settings& settings, std::optional<Ip> called_from, Duration patience) {
   Seeds seeds;
+  std::vector<std::pair<SideThread, std::shared_ptr<Result<std::vector<Address>>>>> lookups;
   for (const std::string& text : settings.all("seeds")) {
-    if (const auto found = seeds.names.emplace_back(net::SeedName{text, called_from}).resolve()) {
-      seeds.addresses.insert(seeds.addresses.end(), found->begin(), found->end());
+    const auto found = std::make_shared<Result<std::vector<Address>>>();
+    const net::SeedName name = seeds.names.emplace_back(net::SeedName{text, called_from});
+    lookups.emplace_back([found, name] { *found = net::SeedName(name).resolve(); }, found);
+    lookups.back().first.await_end(0s);  // Its wait is timed from now.
+  }
+  for (auto name = seeds.names.begin(); auto& [thread, found] : lookups) {
+    const auto addresses =
+        thread.await_end(patience) ? *found : fail("no name server answers for {}", name->text);
+    if (addresses) {
+      name->addresses = *addresses;
+      seeds.addresses.insert(seeds.addresses.end(), addresses->begin(), addresses->end());
     } else {
-      complain(settings.blame("seeds", found.error() + "; going on without it for now").value());
+      complain(settings.blame("seeds", addresses.error() + "; going on without it for now").value());
     }
+    ++name;
   }
   return seeds;
 }

@@ -18,7 +18,7 @@ struct Seeds {
 };
 
 // Complains of each name that does not resolve, and goes on: one seed is enough.
-Seeds resolve_seeds(const Settings& settings, std::optional<Ip> called_from = {});
+Seeds resolve_seeds(const Settings& settings, std::optional<Ip> called_from = {}, Duration patience = 1min);
 
 // The path that the option names, or else `file` in the cluster key's directory.
 std::filesystem::path beside_cluster_key(const Settings& settings, std::string_view name, const char* file);

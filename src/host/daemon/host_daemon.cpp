@@ -17,6 +17,7 @@
 #include "crypto/key_agreement.h"
 #include "host/daemon/commands.h"
 #include "host/daemon/door/door.h"
+#include "host/daemon/operators_port.h"
 #include "host/daemon/processes/later_features.h"
 #include "host/daemon/processes/owners.h"
 #include "host/state/numbering.h"
@@ -94,8 +95,20 @@ void leave_donors(const Processes& processes, Fleet& fleet) {
   });
 }
 
+// Its successor must cope with a kill anyway. A daemon that wound down would serve forks that nobody tends.
+[[noreturn]] void leave_at_once(const StateDir& state, int status) {
+  await_log();
+  state.note_stop();
+  std::_Exit(status);
+}
+
 Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, net::Caller& caller, int stop,
                const std::function<void(Address)>& on_ready) {
+  auto recorded = recorded_runs(options.state_dir);
+  FARFENCE_TRY(recorded);
+  const auto operators_port = OperatorsPort::claim(options.listen, state.remains(), !recorded->empty());
+  FARFENCE_TRY(operators_port);
+  const Address address = (*operators_port)->address();
   const auto port = caller.open_port();
   FARFENCE_TRY(port);
   Bell fleet_bell;
@@ -130,7 +143,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   Admission admission(runs, processes, fleet.reservations, controller_bell, options.user_reserve_limit_bytes);
   Bell cgroups_bell;
   MemoryCgroups cgroups([&] { cgroups_bell.ring(); });
-  fleet.set_own_address(options.listen);
+  fleet.set_own_address(address);
   const auto watcher =
       keep_ticking("fleet", fleet_bell, (*port)->fd(), [&, announced = uint64_t{0}]() mutable {
         const VitalStep step;
@@ -156,24 +169,24 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
     for (const auto& process : processes.list()) process->trim_record();
     return clock_now() + 2s;
   });
-  auto recorded = recorded_runs(options.state_dir);
-  FARFENCE_TRY(recorded);
+  const auto require = [&](const auto& outcome) {
+    if (outcome) return;
+    spdlog::error("{}", outcome.error());
+    leave_at_once(state, EXIT_FAILURE);
+  };
   // A process may fork as soon as it is taken over, and its child must find the socket.
-  auto socket = Door::listen_at(options.socket_path);
+  auto socket = Door::listen_at(options.socket_path, state.remains());
   FARFENCE_TRY(socket);
-  FARFENCE_TRY(processes.restore(std::move(*recorded), [&](int pid, const std::shared_ptr<Run>& run) {
+  require(processes.restore(std::move(*recorded), [&](int pid, const std::shared_ptr<Run>& run) {
     cgroups.take_in({pid, cache_of(run)});
   }));
 
   WaitWatch waits(processes, socket->get());
   StallWatch stalls(processes, (*threads)->pools(), fleet, caller);
-  const auto operators = admin::Service::start(
-      {.cluster_keys = options.cluster_keys, .address = options.listen}, options.operators_file,
-      Commands(options, public_key_of(state.identity_key()), fleet, members, cache, runs, admission,
-               processes, caller, waits, stalls));
-  FARFENCE_TRY(operators);
-  const Address address = (*operators)->address();
-  fleet.set_own_address(address);
+  require((*operators_port)
+              ->serve(options.cluster_keys, options.operators_file,
+                      Commands(options, public_key_of(state.identity_key()), fleet, members, cache, runs,
+                               admission, processes, caller, waits, stalls)));
   fleet.finish_restoring();
   const auto key_follower = options.cluster_keys.follow();
   const auto resolver =
@@ -190,7 +203,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   const auto owners_watcher =
       keep_ticking("owners", owners_bell, -1, [&] { return owners.tick(clock_now()); });
   const auto door = Door::open(std::move(*socket), {admission, processes, cgroups, waits, runs.refusals()});
-  FARFENCE_TRY(door);
+  require(door);
   runs.finish_restoring();
 
   spdlog::info("host listens on {} with {} of cache; took over {} processes", address,
@@ -203,10 +216,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
     processes.finish_forks();
     leave_donors(processes, fleet);
   });
-  // Its successor must cope with a kill anyway. A daemon that wound down would serve forks that nobody tends.
-  await_log();
-  state.note_stop();
-  std::_Exit(EXIT_SUCCESS);
+  leave_at_once(state, EXIT_SUCCESS);
 }
 
 }  // namespace
@@ -227,6 +237,7 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
   FARFENCE_TRY(cache);
   const auto state = StateDir::open({options.identity_dir, options.state_dir, options.listen});
   FARFENCE_TRY(state);
+  const absl::Cleanup if_the_start_fails = [&] { state->note_stop(); };
   FARFENCE_TRY(check_for_later_features(options.state_dir));
   note_own_features(state->host());
   const auto caller =

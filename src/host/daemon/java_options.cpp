@@ -5,6 +5,8 @@
 #include <fstream>
 #include <sstream>
 
+#include "base/side_thread.h"
+
 namespace farfence::host {
 
 bool suits_far_memory(std::string_view java_options) {
@@ -20,9 +22,12 @@ bool is_untuned_jvm(int pid) {
   const std::filesystem::path process = "/proc/" + std::to_string(pid);
   std::error_code ended;
   if (std::filesystem::read_symlink(process / "exe", ended).filename() != "java") return false;
-  std::ostringstream options;
-  options << std::ifstream(process / "cmdline").rdbuf() << std::ifstream(process / "environ").rdbuf();
-  return !suits_far_memory(options.view());
+  const auto is_untuned = [process](int) {
+    std::ostringstream options;
+    options << std::ifstream(process / "cmdline").rdbuf() << std::ifstream(process / "environ").rdbuf();
+    return !suits_far_memory(options.view());
+  };
+  return !processes_that({pid}, is_untuned).empty();
 }
 
 }  // namespace farfence::host

@@ -61,7 +61,8 @@ void HostCopies::count_release(DonorIndex donor) {
 bool HostCopies::some_to_free(bool any) const {
   const std::lock_guard lock(state_.mutex);
   for (size_t donor = 0; donor < state_.view.size(); ++donor) {
-    if (state_.view[donor].up() && state_.words[donor].own_copies > (any ? 0 : registers_[donor].size()))
+    const DonorView& view = state_.view[donor];
+    if ((view.up() || view.expected) && state_.words[donor].own_copies > (any ? 0 : registers_[donor].size()))
       return true;
   }
   return false;

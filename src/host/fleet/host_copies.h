@@ -30,7 +30,7 @@ class HostCopies {
   void part_with(CopyRef copy, const Keepers& keepers);
   // For one that donors may have filled and counted on. If it exists, it comes back as a stray.
   void disown(CopyRef copy);
-  // By the last count of any donor that is up: more than this host has in use, or `any` at all.
+  // By the last count of any donor that is up or expected: more than this host has in use, or `any` at all.
   [[nodiscard]] bool some_to_free(bool any) const;
 
   // A process is enrolled while it has extents. The strays of any other are freed as they are found.

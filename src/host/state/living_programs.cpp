@@ -10,8 +10,10 @@
 #include <cstring>
 #include <thread>
 
+#include "base/geometry.h"
 #include "base/proc_files.h"
 #include "base/process.h"
+#include "base/side_thread.h"
 #include "base/time.h"
 #include "crypto/key_agreement.h"
 
@@ -67,15 +69,28 @@ bool sees_into(uint64_t pid_namespace) {
          });
 }
 
+std::optional<std::filesystem::path> thread_with_arena(int pid) {
+  std::error_code ended;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), ended), end;
+       thread != end; thread.increment(ended)) {
+    uint64_t pages = 0;
+    std::ifstream(thread->path() / "statm") >> pages;
+    if (pages != 0) return pages >= kArenaPages ? std::optional(thread->path()) : std::nullopt;
+  }
+  return std::nullopt;
+}
+
 std::vector<int> living_programs(const std::string& channel, const std::vector<std::string>& excused) {
-  const auto is_none = [&](int pid) {
+  const auto is_none = [channel, excused](int pid) {
     const std::string mappings = mappings_of(pid);
     const auto maps = [&](const std::string& name) { return mappings.find(name) != std::string::npos; };
     return !maps(channel) || std::ranges::any_of(excused, maps);
   };
   for (const Instant deadline = clock_now() + 1s;; std::this_thread::sleep_for(50ms)) {
     std::vector<int> alive = all_process_ids();
-    std::erase_if(alive, is_none);
+    const std::map<int, bool> seen = look_into(alive, is_none);
+    std::erase_if(alive,
+                  [&](int pid) { return seen.contains(pid) ? seen.at(pid) : !thread_with_arena(pid); });
     if (alive.empty() || clock_now() >= deadline) return alive;
   }
 }

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,8 +20,12 @@ uint64_t own_pid_namespace();
 // hidden, except from the machine's first.
 bool sees_into(uint64_t pid_namespace);
 
+// The folder in /proc of one of its threads that has not ended, if its address space is large enough for an
+// arena. This waits for no process.
+std::optional<std::filesystem::path> thread_with_arena(int pid);
+
 // The processes that map something with `channel` in its name, and nothing that is `excused`. Those that are
-// just ending are given a moment.
+// just ending are given a moment. One that is stuck counts if it may have an arena.
 std::vector<int> living_programs(const std::string& channel, const std::vector<std::string>& excused = {});
 
 // Marks this process as a daemon of the host with that secret, for as long as `directory` is open. Returns

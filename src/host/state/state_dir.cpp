@@ -2,9 +2,9 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 
+#include <csignal>
 #include <regex>
 
 #include "crypto/key_agreement.h"
@@ -19,14 +19,19 @@ namespace fs = std::filesystem;
 constexpr std::string_view kRecordPrefix = "partition-";
 constexpr std::string_view kKeyName = "identity.key";
 
-Result<Fd> lock_directory(const fs::path& path) {
-  std::error_code error;
-  if (fs::create_directories(path, error)) fs::permissions(path, fs::perms::owner_all, error);
-  Fd directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!directory) return fail_errno("cannot open the directory {}", path.string());
-  if (flock(directory.get(), LOCK_EX | LOCK_NB) != 0)
-    return fail("another host daemon is using {}", path.string());
-  return directory;
+// The kernel then grants no lease. One that is broken sends a signal, so that is made a harmless one.
+bool may_be_open_for_writing(const fs::path& path) {
+  const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return errno != ENOENT;
+  return fcntl(file.get(), F_SETSIG, SIGURG) != 0 || fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0;
+}
+
+Result<DaemonLock> lock_state(const fs::path& state_dir, Remains& remains) {
+  auto lock = DaemonLock::take(state_dir, remains);
+  if (lock && !lock->has_directory_too() && !remains.any() &&
+      may_be_open_for_writing(state_dir / kHostRecordName))
+    return fail("another host daemon is using {}", state_dir.string());
+  return lock;
 }
 
 // An operator's copy of one, such as partition-7.bak, is none.
@@ -97,38 +102,44 @@ Result<std::optional<FoundState>> StateDir::look_into(const fs::path& state_dir)
 }
 
 void StateDir::discard(const fs::path& state_dir, const fs::path& identity_dir) {
-  const Fd directory(::open(state_dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!directory || flock(directory.get(), LOCK_EX | LOCK_NB) != 0) return;
   const auto state = look_into(state_dir).value_or(std::nullopt);
   const auto key = read_key_file(identity_dir / kKeyName);
   if (!state || !key || state->boot.founder != public_key_of(*key)) return;
+  Remains remains;
+  const auto lock = lock_state(state_dir, remains);
+  if (!lock) return;
   for (const auto& entry : fs::directory_iterator(state_dir)) {
     if (is_of_a_program(entry)) fs::remove_all(entry.path());
   }
   fs::remove(state_dir / kHostRecordName);
+  fs::remove(state_dir / DaemonLock::kFileName);
 }
 
 Result<> StateDir::check(const Places& places) {
+  FARFENCE_TRY(DaemonLock::check(places.identity_dir));
+  FARFENCE_TRY(DaemonLock::check(places.state_dir));
   FARFENCE_TRY(plan(places, [](const fs::path&) -> Result<Key> { return random_value<Key>(); }));
   return {};
+}
+
+Result<> StateDir::lock(const Places& places) {
+  auto of_state = lock_state(places.state_dir, remains_);
+  FARFENCE_TRY(of_state);
+  state_lock_ = std::move(*of_state);
+  if (std::error_code absent; fs::equivalent(places.identity_dir, places.state_dir, absent)) return {};
+  return DaemonLock::take(places.identity_dir, remains_).map([&](DaemonLock&& of_identity) {
+    identity_lock_ = std::move(of_identity);
+  });
 }
 
 Result<StateDir> StateDir::open(const Places& places) {
   StateDir state;
   state.dir_ = places.state_dir;
-  auto identity_lock = lock_directory(places.identity_dir);
-  FARFENCE_TRY(identity_lock);
-  state.identity_lock_ = std::move(*identity_lock);
-  if (std::error_code absent; !fs::equivalent(places.identity_dir, places.state_dir, absent)) {
-    auto state_lock = lock_directory(places.state_dir);
-    FARFENCE_TRY(state_lock);
-    state.state_lock_ = std::move(*state_lock);
-  }
+  FARFENCE_TRY(state.lock(places));
   auto succession = plan(places, create_key_file);
   FARFENCE_TRY(succession);
   state.succession_ = std::move(*succession);
-  const Fd& directory = state.state_lock_ ? state.state_lock_ : state.identity_lock_;
-  const auto rival = has_rival_daemon(directory.get(), state.succession_.daemon_secret);
+  const auto rival = has_rival_daemon(state.state_lock_.directory(), state.succession_.daemon_secret);
   FARFENCE_TRY(rival);
   if (*rival) {
     return fail(
@@ -148,7 +159,7 @@ Result<StateDir> StateDir::open(const Places& places) {
   state.host().boot = state.succession_.boot;
   state.host().kernel_boot = own_kernel_boot();
   state.host().format = kStateFormat;
-  FARFENCE_TRY(note_start(places, state.succession_.boot));
+  FARFENCE_TRY(note_start(places, state.succession_.boot).or_else([&](const auto&) { state.note_stop(); }));
   if (!state.succession_.warning.empty()) spdlog::warn(state.succession_.warning);
   return state;
 }

@@ -6,6 +6,7 @@
 
 #include "base/fd.h"
 #include "base/mapping.h"
+#include "host/state/daemon_lock.h"
 #include "host/state/records.h"
 #include "host/state/succession.h"
 
@@ -40,6 +41,7 @@ class StateDir {
   [[nodiscard]] std::string channel_name() const { return succession_.channel_name; }
   // Of the names that any boot of this host gives. No other daemon that uses them is running.
   [[nodiscard]] std::string channel_prefix() const { return succession_.channel_prefix; }
+  [[nodiscard]] const Remains& remains() const { return remains_; }
 
   // The daemon's last act. The directory may then be moved to another file system.
   void note_stop() const { std::atomic_ref(host().custody.inode) = 0; }
@@ -51,11 +53,13 @@ class StateDir {
   [[nodiscard]] Result<std::vector<RecordFile>> existing_records() const;
 
  private:
+  Result<> lock(const Places& places);
   [[nodiscard]] std::filesystem::path path_of(const ClientRecord& client) const;
 
   std::filesystem::path dir_;
-  Fd identity_lock_;
-  Fd state_lock_;
+  DaemonLock state_lock_;
+  DaemonLock identity_lock_;
+  Remains remains_;
   Succession succession_;
   Mapping host_;
 };

@@ -31,15 +31,28 @@ bool watch(const Fd& epoll, int socket, uint32_t events) {
   return epoll_ctl(epoll.get(), EPOLL_CTL_ADD, socket, &event) == 0;
 }
 
+// Their callers then come to the next daemon.
+void hang_up_on_callers(const Remains& remains, const std::filesystem::path& path) {
+  for (const Fd& socket : remains.sockets()) {
+    sockaddr_un name{};
+    socklen_t size = sizeof name - 1;
+    getsockname(socket.get(), reinterpret_cast<sockaddr*>(&name), &size);
+    if (name.sun_family != AF_UNIX || path != name.sun_path) continue;
+    shutdown(socket.get(), SHUT_RDWR);
+    while (Fd(accept4(socket.get(), nullptr, nullptr, SOCK_CLOEXEC))) continue;
+  }
+}
+
 }  // namespace
 
-Result<Fd> Door::listen_at(const std::filesystem::path& path) {
+Result<Fd> Door::listen_at(const std::filesystem::path& path, const Remains& remains) {
   sockaddr_un address{.sun_family = AF_UNIX};
   if (path.native().size() >= sizeof address.sun_path) {
     return fail("the socket's path is over {} bytes: {}", sizeof address.sun_path - 1, path.string());
   }
   path.native().copy(address.sun_path, sizeof address.sun_path);
   const auto* name = reinterpret_cast<const sockaddr*>(&address);
+  hang_up_on_callers(remains, path);
   if (const Fd probe(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
       connect(probe.get(), name, sizeof address) == 0) {
     return fail("another host daemon is serving {}", path.string());

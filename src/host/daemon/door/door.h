@@ -16,7 +16,7 @@ namespace farfence::host {
 class Door {
  public:
   // Callers queue at this socket until the door is opened on it.
-  static Result<Fd> listen_at(const std::filesystem::path& path);
+  static Result<Fd> listen_at(const std::filesystem::path& path, const Remains& remains);
   static Result<std::unique_ptr<Door>> open(Fd listening, const Handshake::Parts& host);
   ~Door();
 

@@ -10,6 +10,8 @@ namespace {
 
 using channel::Refusal;
 
+constexpr uint64_t kEndOfAddresses = uint64_t{1} << 47;
+
 Refused blame_host(const std::string& reason) { return {Refusal::host, reason}; }
 Refused blame_client(const std::string& reason) { return {Refusal::invalid, reason}; }
 
@@ -175,6 +177,8 @@ Result<Handshake::Readiness> Handshake::receive_readiness() const {
   if (!connection_.receive(ready, descriptors) || descriptors.size() != 2)
     return fail("the handshake broke off");
   if (ready.arena_address % kPageBytes != 0) return fail("the arena does not start on a page");
+  if (ready.arena_address >= kEndOfAddresses - kArenaBytes)
+    return fail("the arena lies beyond the address space");
   FARFENCE_TRY(check_userfaultfd(descriptors[0].get()));
   return Task::thread_of(connection_.pid(), std::move(descriptors[1])).map([&](Task&& evictor) {
     return Readiness{ready, std::move(descriptors[0]), std::move(evictor)};

@@ -31,9 +31,12 @@ struct stat status_of(int fd) {
   return status;
 }
 
+// Any other file might be one that cannot be mapped.
 bool is_channel(int fd) {
-  return (fcntl(fd, F_GET_SEALS) & (kChannelSeals | INT32_MIN)) == kChannelSeals &&
-         status_of(fd).st_size == channel::kChannelFileBytes;
+  constexpr int kOfNote = kChannelSeals | F_SEAL_WRITE | F_SEAL_FUTURE_WRITE | INT32_MIN;
+  const struct stat status = status_of(fd);
+  return (fcntl(fd, F_GET_SEALS) & kOfNote) == kChannelSeals && (fcntl(fd, F_GETFL) & O_ACCMODE) == O_RDWR &&
+         status.st_size == channel::kChannelFileBytes && status.st_uid == geteuid();
 }
 
 // Linux 6.12 says EINVAL, and later ones ENOENT, if the number lives on as a group's, or names a thread.
@@ -100,6 +103,10 @@ Result<std::optional<Task>> Task::find_evictor(const ClientRecord& record) {
 bool Task::ended() const { return pidfd.readable(); }
 
 bool Task::is_ending() const { return !take_descriptor(pidfd, -1) && errno == ESRCH; }
+
+Result<> check_can_retake(const Task& evictor, const channel::Ready& numbers) {
+  return take_from(evictor, numbers.channel).map([](const Fd&) {});
+}
 
 Result<Fd> take_stripe(const Task& evictor, const channel::Channel& channel, Stripe stripe) {
   auto taken = take_from(evictor, channel.striping.descriptors[stripe]);

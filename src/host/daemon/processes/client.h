@@ -55,5 +55,7 @@ struct RetakenClient {
 // Takes the evictor's descriptors again, after a restart. The process need not be running. Empty if that
 // proves that it has closed or replaced one, or is ending. An error proves nothing about it.
 Result<std::optional<RetakenClient>> retake(const Task& evictor, const channel::Ready& numbers);
+// Whether this daemon is allowed to.
+Result<> check_can_retake(const Task& evictor, const channel::Ready& numbers);
 
 }  // namespace farfence::host

@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 
 #include "base/proc_files.h"
+#include "base/side_thread.h"
 
 namespace farfence::host {
 namespace {
@@ -34,14 +35,14 @@ std::vector<std::string> words_without_directories(std::string_view text) {
 using Family = std::vector<std::shared_ptr<ServedProcess>>;
 
 std::vector<int> those_named(std::string_view name, const Family& family) {
-  std::vector<int> pids;
-  for (const auto& process : family) {
-    const std::filesystem::path folder = fmt::format("/proc/{}", process->pid());
+  std::vector<int> pids(family.size());
+  std::ranges::transform(family, pids.begin(), &ServedProcess::pid);
+  return processes_that(pids, [wanted = std::string(name)](int pid) {
+    const std::filesystem::path folder = fmt::format("/proc/{}", pid);
     std::string command(kPageBytes, '\0');
     std::ifstream(folder / "cmdline").read(command.data(), std::ssize(command));
-    if (goes_by(name, text_in(folder / "comm"), command)) pids.push_back(process->pid());
-  }
-  return pids;
+    return goes_by(wanted, text_in(folder / "comm"), command);
+  });
 }
 
 }  // namespace

@@ -38,7 +38,8 @@ Result<> Processes::watch(Watched watched) {
   const std::lock_guard lock(mutex_);
   const int fd = watched.pidfd.get();
   const Run& run = watched.process ? *watched.process->origin().run : *watched.run;
-  FARFENCE_TRY(tender_of(run).watch(&run, fd, [this, fd] { on_ended(fd); }));
+  Tender& tender = watched.process ? tender_of(run) : holders_tender_;
+  FARFENCE_TRY(tender.watch(&run, fd, [this, fd] { on_ended(fd); }));
   std::erase_if(newborn_, [&](const auto& child) {
     return !child.owner_before(watched.process) && !watched.process.owner_before(child);
   });
@@ -84,6 +85,7 @@ Result<> Processes::enrol(const std::shared_ptr<ServedProcess>& process, int pid
   origin.replicas->record.needs |= runs_.spec_of(*origin.run).needs;
   auto task = Task::process(pid);
   FARFENCE_TRY(task);
+  FARFENCE_TRY(check_can_retake(evictor, ready));
   FARFENCE_TRY(hold_run(pid, origin.run));
   FARFENCE_TRY(state_.name_record(origin.replicas->file.get(), client));
   process->set_process(pid, std::move(task->pidfd));
@@ -114,12 +116,13 @@ void Processes::tend(const std::function<void()>& meanwhile) {
     });
   };
   const std::array threads{start(services_tender_, Precedence::serves_waiters_soon),
-                           start(batch_tender_, Precedence::ordinary)};
+                           start(batch_tender_, Precedence::ordinary),
+                           start(holders_tender_, Precedence::serves_waiters_soon)};
   meanwhile();
 }
 
 bool Processes::has_ends_to_tend() const {
-  return restoring_ || services_tender_.has_ends() || batch_tender_.has_ends();
+  return restoring_ || services_tender_.has_ends() || batch_tender_.has_ends() || holders_tender_.has_ends();
 }
 
 void Processes::on_ended(int pidfd) {

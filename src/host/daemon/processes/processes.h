@@ -21,7 +21,8 @@ class Processes final : private Nursery {
   ~Processes() override;
 
   // Takes over the runs and processes that the last daemon served, and tells of each process just before it
-  // runs again, from any thread. It fails only for what would keep it from serving any.
+  // runs again, from any thread. It fails only for what would keep it from serving any. A process that is
+  // stuck is listed from then on, and served once it can be.
   Result<> restore(std::vector<RecordedRun> recorded,
                    const std::function<void(int pid, const std::shared_ptr<Run>&)>& before_taking_over);
 
@@ -107,9 +108,8 @@ class Processes final : private Nursery {
   Result<std::unique_ptr<Replicas>> new_replicas() const;
   Result<std::vector<Survivor>> find_survivors();
   Result<> reopen_runs(std::vector<RecordedRun> recorded, std::span<Survivor> survivors);
-  // Null if it has been given up. Nothing is served until its `begin`.
-  Result<std::shared_ptr<ServedProcess>> take_over(Survivor survivor,
-                                                   const std::function<void()>& before_joining);
+  // Returns the step from which it is served. That is empty if it has been given up.
+  Result<std::function<void()>> take_over(Survivor survivor, const std::function<void()>& before_joining);
   void bury(Replicas& replicas) const;
   Result<> hold_run(Task process, std::shared_ptr<Run> run);
   Result<> watch(Watched watched);
@@ -130,6 +130,7 @@ class Processes final : private Nursery {
   // One chore can take long, and batch work makes most of them.
   Tender services_tender_;
   Tender batch_tender_;
+  Tender holders_tender_;  // The end of a run takes a look at every process of the machine.
   std::atomic<bool> restoring_ = true;
   std::atomic<bool> stopping_ = false;
   std::atomic<size_t> forks_under_way_ = 0;

@@ -115,7 +115,14 @@ Result<std::shared_ptr<ServedProcess>> Processes::start_child(Birth birth) {
 std::shared_ptr<ServedProcess> Processes::claim_child(uint64_t ticket) {
   std::unique_lock lock(mutex_);
   const auto settled = [&] { return !children_.contains(ticket) || children_.at(ticket).process; };
-  if (!child_started_.wait_for(lock, 10s, settled) || !children_.contains(ticket)) return nullptr;
+  // Only the kernel's report may never come. The wait for it is counted in steps, so a pause uses none of it
+  // up.
+  constexpr Duration kStep = 100ms;
+  for (Duration left = 10s; !child_started_.wait_for(lock, kStep, settled);) {
+    if (children_.at(ticket).tender == nullptr) left -= kStep;
+    if (left <= 0s) return nullptr;
+  }
+  if (!children_.contains(ticket)) return nullptr;
   return children_.extract(ticket).mapped().process;
 }
 

@@ -6,8 +6,10 @@
 #include <csignal>
 #include <future>
 
+#include "base/proc_files.h"
 #include "base/process.h"
 #include "base/scheduling.h"
+#include "base/side_thread.h"
 #include "base/thread_room.h"
 #include "host/daemon/processes/processes.h"
 #include "host/daemon/processes/without_evictor.h"
@@ -42,6 +44,33 @@ absl::btree_set<Extent> extents_in_use(const ExtentMap& map, const channel::Chan
   for (Extent at = 0; (at = channel.on_touch.find(true, at, kArenaExtents)) < kArenaExtents; ++at)
     extents.insert(at);
   return extents;
+}
+
+// Empty if the process has ended.
+using Residents = std::optional<std::vector<ResidentRun>>;
+
+// Waits for as long as the process is stuck, or cannot be examined.
+Residents list_residents(const ClientRecord& client, const Userfault& arena,
+                         const absl::btree_set<Extent>& extents, const Remains& remains) {
+  channel::for_each_stripe(arena.stripes(), [&](Stripe stripe) { remains.await_calls_on(arena.fd(stripe)); });
+  for (bool is_first_try = true;; is_first_try = false, std::this_thread::sleep_for(1s)) {
+    auto resident = arena.resident(client.evictor_tid, extents);
+    const auto evictor = Task::find_evictor(client);
+    if (evictor && (!*evictor || (*evictor)->is_ending())) return std::nullopt;
+    if (evictor && resident) return std::move(*resident);
+    if (is_first_try)
+      spdlog::error("cannot take over process {} yet: {}", client.pid,
+                    resident ? evictor.error() : resident.error());
+  }
+}
+
+// Is ready on return, unless that takes a long wait.
+std::shared_future<Residents> begin_listing(std::function<Residents()> list) {
+  constexpr Duration kPatience = 200ms;
+  const auto listing = std::make_shared<std::packaged_task<Residents()>>(std::move(list));
+  std::shared_future<Residents> residents = listing->get_future();
+  SideThread([listing] { (*listing)(); }).await_end(kPatience);
+  return residents;
 }
 
 // Begins the tasks in order.
@@ -92,14 +121,14 @@ Result<> Processes::restore(std::vector<RecordedRun> recorded,
     Survivor& survivor = (*survivors)[index];
     const int pid = survivor.partition().client.pid;
     const std::shared_ptr<Run> run = survivor.run;
-    const auto process = take_over(std::move(survivor), [&] {
+    const auto begin = take_over(std::move(survivor), [&] {
       if (relative_joined[index].valid()) relative_joined[index].wait();
       before_taking_over(pid, run);  // Once it is served, it would take what its cgroup cannot hold.
     });
     if (relative_joined[index].valid()) relative_joined[index].wait();  // It may have been given up sooner.
     joined[index].set_value();
-    if (!process) outcomes[index] = fail("cannot take over process {}: {}", pid, process.error());
-    if (process && *process) (*process)->begin();
+    if (!begin) outcomes[index] = fail("cannot take over process {}: {}", pid, begin.error());
+    if (begin && *begin) (*begin)();
   });
   for (const Result<>& outcome : outcomes) FARFENCE_TRY(outcome);
   restoring_ = false;
@@ -163,8 +192,8 @@ Result<> Processes::reopen_runs(std::vector<RecordedRun> recorded, std::span<Sur
   return {};
 }
 
-Result<std::shared_ptr<ServedProcess>> Processes::take_over(Survivor survivor,
-                                                            const std::function<void()>& before_joining) try {
+Result<std::function<void()>> Processes::take_over(Survivor survivor,
+                                                   const std::function<void()>& before_joining) try {
   auto& [record, evictor, run] = survivor;
   const ClientRecord client = survivor.partition().client;
   if (!fill_holes(record)) return fail_errno("state-dir cannot hold its page table");
@@ -189,26 +218,41 @@ Result<std::shared_ptr<ServedProcess>> Processes::take_over(Survivor survivor,
   }
 
   auto arena = std::move((*retaken)->arena);
-  auto resident = arena->resident(evictor.tid, extents_in_use(replicas->map, (*retaken)->link.channel()));
+  const channel::Channel& channel = (*retaken)->link.channel();
+  const auto extents = extents_in_use(replicas->map, channel);
+  const auto residents = begin_listing([client, arena, extents, &remains = state_.remains()] {
+    return list_residents(client, *arena, extents, remains);
+  });
+  const bool is_stuck = residents.wait_for(0s) != std::future_status::ready;
   auto task = Task::process(client.pid);
-  if (evictor.is_ending()) {
+  if (evictor.is_ending() || (!is_stuck && !residents.get())) {
     bury(*replicas);
     return nullptr;
   }
-  FARFENCE_TRY(resident);
   FARFENCE_TRY(task);
   before_joining();
-  auto process = ServedProcess::make(services_, {.run = std::move(run),
-                                                 .replicas = std::move(replicas),
-                                                 .arena = std::move(arena),
-                                                 .link = std::move((*retaken)->link),
-                                                 .resident = std::move(*resident),
-                                                 .pid = client.pid,
-                                                 .taking_over = true});
+  const uint64_t last_count = std::min<uint64_t>(
+      channel.statistics.resident_pages,
+      number_in(fmt::format("/proc/{}/status", evictor.tid), "RssAnon:") / (kPageBytes >> 10));
+  auto process =
+      ServedProcess::make(services_, {.run = std::move(run),
+                                      .replicas = std::move(replicas),
+                                      .arena = std::move(arena),
+                                      .link = std::move((*retaken)->link),
+                                      .resident = is_stuck ? std::vector<ResidentRun>() : *residents.get(),
+                                      .pid = client.pid,
+                                      .taking_over = true,
+                                      .unlisted_pages = is_stuck ? last_count : 0});
   FARFENCE_TRY(process);
   (*process)->set_process(client.pid, std::move(task->pidfd));
   FARFENCE_TRY(watch({.pidfd = std::move(evictor.pidfd), .process = *process}));
-  return process;
+  if (!is_stuck) return [served = *process] { served->begin(); };
+  spdlog::warn("process {} cannot be examined, and waits until it can", client.pid);
+  return [served = *process, residents] {
+    const SideThread meanwhile([served, residents] {
+      if (residents.get()) served->begin(*residents.get());
+    });
+  };
 } catch (const std::bad_alloc&) {
   return fail("{}", kOutOfMappings);
 }

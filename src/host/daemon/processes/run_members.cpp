@@ -7,6 +7,7 @@
 
 #include "base/proc_files.h"
 #include "base/process.h"
+#include "base/side_thread.h"
 #include "base/time.h"
 
 namespace farfence::host {
@@ -44,15 +45,13 @@ std::optional<channel::RunToken> token_of(int pid) {
 }  // namespace
 
 std::vector<int> processes_bearing(const channel::RunToken& token) {
-  std::vector<int> pids = all_process_ids();
-  std::erase_if(pids, [&](int pid) { return token_of(pid) != token; });
-  return pids;
+  return processes_that(all_process_ids(), [token](int pid) { return token_of(pid) == token; });
 }
 
 RunMembers find_run_members(RunMembers known) {
   std::map<int, int> parents;
-  for (const int pid : all_process_ids()) {
-    if (const auto token = token_of(pid)) known.emplace(pid, *token);
+  for (const auto& [pid, token] : look_into(all_process_ids(), token_of)) {
+    if (token) known.emplace(pid, *token);
     if (!known.contains(pid)) parents[pid] = static_cast<int>(number_in(folder_of(pid) / "status", "PPid:"));
   }
   const auto follows_parent = [&](const auto& child) {

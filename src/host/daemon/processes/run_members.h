@@ -1,6 +1,6 @@
 // A process that has not attached is known to the daemon only through /proc. It belongs to the run whose
 // token is in its environment, or else to its parent's. Both functions read a file of every process on the
-// machine.
+// machine, and leave out those that are stuck.
 #pragma once
 
 #include <map>

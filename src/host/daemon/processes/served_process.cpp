@@ -26,7 +26,7 @@ Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, 
 Result<std::shared_ptr<ServedProcess>> ServedProcess::make(HostServices& host, Origin origin) try {
   std::shared_ptr<ServedProcess> self(new ServedProcess(host, std::move(origin)));
   Origin& from = self->origin_;
-  uint64_t mapped = 0;
+  uint64_t mapped = from.unlisted_pages;
   for (const ResidentRun& run : from.resident) mapped += run.pages.count;
   uint64_t inherited = mapped;
   for (const auto& page : from.link.channel().outbox_pages) inherited += page != 0 ? 1 : 0;

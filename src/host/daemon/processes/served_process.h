@@ -53,6 +53,7 @@ class ServedProcess final : private Surroundings, private FaultSource {
     std::vector<ResidentRun> resident;
     int pid = 0;  // Zero for a child that has not yet adopted its partition.
     bool taking_over = false;
+    uint64_t unlisted_pages = 0;  // About how many are resident, if they cannot be listed yet.
   };
 
   // On failure the copies of a new process are released.
@@ -60,6 +61,10 @@ class ServedProcess final : private Surroundings, private FaultSource {
   // The same in two steps, of which only the second takes time for each resident page.
   static Result<std::shared_ptr<ServedProcess>> make(HostServices& host, Origin origin);
   void begin();
+  void begin(std::vector<ResidentRun> listed_at_last) {
+    origin_.resident = std::move(listed_at_last);
+    begin();
+  }
   // Leaves the copies to the next daemon, unless the process was marked as ended.
   ~ServedProcess() override;
 

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "base/process.h"
+#include "base/side_thread.h"
 #include "crypto/page_seal.h"
 
 namespace farfence::host {
@@ -82,18 +83,18 @@ bool UnservedArenas::mark(Entry& entry) {
 }
 
 void UnservedArenas::kill_occupants(const Entry& entry) {
-  kill_unserved(all_process_ids(), [&](int pid) {
+  kill_unserved(all_process_ids(), [entry](int pid) {
     const auto shows = [&](Page page) { return entry.arena->is_poisoned_in(pid, page); };
     return pid != entry.owner && std::ranges::all_of(entry.marks, shows);
   });
 }
 
-void kill_unserved(std::span<const int> pids, const std::function<bool(int pid)>& is_unserved) {
-  for (const int pid : pids) {
+void kill_unserved(std::vector<int> pids, std::function<bool(int pid)> is_unserved) {
+  look_into_each(std::move(pids), [is_unserved = std::move(is_unserved)](int pid) {
     const Fd process = open_pidfd(pid);  // First, so that the number cannot pass to another.
     if (process && is_unserved(pid) && send_signal(process, SIGKILL))
       spdlog::warn("killed process {}, which had far memory but no partition", pid);
-  }
+  });
 }
 
 }  // namespace farfence::host

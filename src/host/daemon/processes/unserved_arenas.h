@@ -13,7 +13,8 @@ namespace farfence::host {
 // For what is in an address space whose evictor has ended.
 inline constexpr Duration kTimeToLeave = 1s;
 
-void kill_unserved(std::span<const int> pids, const std::function<bool(int pid)>& is_unserved);
+// The test may outlast this call: see base/side_thread.h.
+void kill_unserved(std::vector<int> pids, std::function<bool(int pid)> is_unserved);
 
 // Address spaces that have far memory and no partition: children of fork that were not adopted, and those of
 // ended processes, which a child of vfork may still be in. Nothing will fetch their absent pages, so whatever

@@ -7,25 +7,15 @@
 #include <thread>
 
 #include "base/process.h"
+#include "base/side_thread.h"
 #include "host/daemon/processes/client.h"
 #include "host/daemon/processes/unserved_arenas.h"
+#include "host/state/living_programs.h"
 
 namespace farfence::host {
 namespace {
 
 namespace fs = std::filesystem;
-
-// The folder of one of its threads that has not ended, if its address space is large enough for an arena.
-std::optional<fs::path> thread_with_arena(int pid) {
-  std::error_code ended;
-  for (fs::directory_iterator thread(fmt::format("/proc/{}/task", pid), ended), end; thread != end;
-       thread.increment(ended)) {
-    uint64_t pages = 0;
-    std::ifstream(thread->path() / "statm") >> pages;
-    if (pages != 0) return pages >= kArenaPages ? std::optional(thread->path()) : std::nullopt;
-  }
-  return std::nullopt;
-}
 
 // The lines of `maps` or `smaps` that name a channel. With `own_only`, which needs `smaps`, they leave out
 // one that was inherited, as by a fork during another thread's attach.
@@ -90,9 +80,10 @@ bool is_orphan(int pid, std::string_view channel_prefix, const ServesEvictor& se
 }  // namespace
 
 void kill_processes_without_evictor(std::string_view channel_prefix, const ServesEvictor& serves) {
-  const auto is_unserved = [&](int pid) { return is_orphan(pid, channel_prefix, serves); };
-  std::vector<int> orphans;
-  std::ranges::copy_if(all_process_ids(), std::back_inserter(orphans), is_unserved);
+  const auto is_unserved = [prefix = std::string(channel_prefix), serves](int pid) {
+    return is_orphan(pid, prefix, serves);
+  };
+  const std::vector<int> orphans = processes_that(all_process_ids(), is_unserved);
   if (orphans.empty()) return;
   std::this_thread::sleep_for(kTimeToLeave);
   kill_unserved(orphans, is_unserved);

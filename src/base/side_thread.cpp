@@ -1,0 +1,109 @@
+#include "base/side_thread.h"
+
+#include <unistd.h>
+
+#include <csignal>
+#include <list>
+#include <thread>
+
+#include "base/proc_files.h"
+#include "base/thread_room.h"
+
+namespace farfence {
+namespace {
+
+constexpr Duration kBetweenLooks = 10ms;
+constexpr Duration kRelieveAfter = 20ms;
+constexpr Duration kStuckAfter = 1s;
+
+struct Looker {
+  std::shared_ptr<std::atomic<int>> pid;
+  SideThread thread;
+};
+
+std::mutex stuck_mutex;
+std::list<Looker> stuck_lookers;
+
+void leave_out_the_stuck(std::vector<int>& pids) {
+  const std::lock_guard lock(stuck_mutex);
+  stuck_lookers.remove_if([](const Looker& looker) { return looker.thread.has_ended(); });
+  for (const Looker& looker : stuck_lookers) std::erase(pids, looker.pid->load());
+}
+
+void leave_signals_to_others() {
+  sigset_t all;
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, nullptr);
+}
+
+}  // namespace
+
+SideThread::SideThread(std::function<void()> work) {
+  const auto task = std::make_shared<std::pair<std::function<void()>, std::promise<void>>>();
+  task->first = std::move(work);
+  ended_ = task->second.get_future();
+  const auto run = [task] {
+    std::exchange(task->first, {})();
+    task->second.set_value();
+  };
+  try {
+    require_room_for_thread();
+    std::thread([run, tid = tid_] {
+      begin_thread("side");
+      leave_signals_to_others();
+      *tid = gettid();
+      run();
+    }).detach();
+  } catch (const std::system_error&) {
+    run();
+  }
+}
+
+bool SideThread::await_end(Duration patience) {
+  while (ended_.wait_for(kBetweenLooks) != std::future_status::ready) {
+    const Instant now = clock_now();
+    const std::string status = "/proc/self/task/" + std::to_string(*tid_) + "/status";
+    const std::string state = word_in(status, "State:");
+    const uint64_t waits = number_in(status, "voluntary_ctxt_switches:");
+    if (std::exchange(waits_, waits) != waits || (state != "D" && state != "S")) {
+      waiting_since_ = clock_now();
+    } else if (waiting_since_ <= now - patience) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void look_into_each(std::vector<int> pids, std::function<void(int pid)> look) {
+  leave_out_the_stuck(pids);
+  struct Round {
+    std::vector<int> pids;
+    std::function<void(int)> look;
+    std::atomic<size_t> next = 0;
+  };
+  const auto round = std::make_shared<Round>();
+  round->pids = std::move(pids);
+  round->look = std::move(look);
+  std::list<Looker> lookers;
+  while (round->next < round->pids.size()) {
+    const auto pid = std::make_shared<std::atomic<int>>();
+    lookers.push_back({pid, SideThread([round, pid] {
+                         for (size_t index = round->next++; index < round->pids.size(); index = round->next++)
+                           round->look(*pid = round->pids[index]);
+                       })});
+    lookers.back().thread.await_end(kRelieveAfter);
+  }
+  lookers.remove_if([](Looker& looker) { return looker.thread.await_end(kStuckAfter); });
+  const std::lock_guard lock(stuck_mutex);
+  stuck_lookers.splice(stuck_lookers.end(), lookers);
+}
+
+std::vector<int> processes_that(std::vector<int> pids, std::function<bool(int pid)> test) {
+  std::vector<int> passed;
+  for (const auto& [pid, passes] : look_into(std::move(pids), std::move(test))) {
+    if (passes) passed.push_back(pid);
+  }
+  return passed;
+}
+
+}  // namespace farfence

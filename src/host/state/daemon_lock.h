@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/result.h"
+#include "host/state/remains.h"
+
+namespace farfence::host {
+
+// Keeps other daemons out of a directory. No other user can hold it, and neither can a daemon's remains.
+//
+// Each daemon locks one byte of a private file, whose offset names the daemon, and then looks who else has.
+class DaemonLock {
+ public:
+  static constexpr std::string_view kFileName = "lock";
+
+  // Fails if another user could replace what is in the directory. It need not exist.
+  static Result<> check(const std::filesystem::path& path);
+  // Makes the directory if need be, and adds the remains that it finds there.
+  static Result<DaemonLock> take(const std::filesystem::path& path, Remains& remains);
+
+  [[nodiscard]] int directory() const { return directory_.get(); }
+  // Release 0.6.0 locks only the directory itself, as any user who can read it may.
+  [[nodiscard]] bool has_directory_too() const { return has_directory_too_; }
+
+ private:
+  Fd directory_;
+  Fd file_;
+  bool has_directory_too_ = false;
+};
+
+}  // namespace farfence::host

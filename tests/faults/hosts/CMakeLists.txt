@@ -1,0 +1,3 @@
+add_executable(stuck stuck.cpp)
+target_link_libraries(stuck PRIVATE Threads::Threads)
+set_target_properties(stuck PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/faults)

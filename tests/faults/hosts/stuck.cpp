@@ -1,0 +1,57 @@
+// stuck FILE: gets stuck with the lock of its address space, once the file's file system is frozen.
+//
+// Each line of input starts a step. A thread writes to the file's mapping, and waits. Another changes that
+// mapping, and waits for the first with the lock. Last, the main thread writes to a page of its heap that it
+// has only read since it was fetched. Once all go on, it prints whether its heap is right.
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <semaphore>
+#include <thread>
+
+namespace {
+
+constexpr size_t kPage = 4096;
+constexpr size_t kPages = 1024;
+
+std::binary_semaphore may_write(0);
+std::binary_semaphore may_protect(0);
+
+volatile char& scattered(volatile char* heap, size_t turn) { return heap[turn * 389 % kPages * kPage]; }
+
+size_t sum_of(volatile char* heap) {
+  size_t sum = 0;
+  for (size_t turn = 1; turn <= kPages; ++turn) sum += scattered(heap, turn);
+  return sum;
+}
+
+}  // namespace
+
+int main(int /*count*/, char** words) {
+  constexpr int kAccess = PROT_READ | PROT_WRITE;
+  void* const file = mmap(nullptr, kPage, kAccess, MAP_SHARED, open(words[1], O_RDWR), 0);
+  auto* const heap =
+      static_cast<char*>(mmap(nullptr, kPages * kPage, kAccess, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  const std::jthread writer([file] {
+    may_write.acquire();
+    *static_cast<volatile char*>(file) = 1;
+  });
+  const std::jthread protector([file] {
+    may_protect.acquire();
+    mprotect(file, kPage, kAccess | PROT_EXEC);
+  });
+  for (size_t page = 0; page < kPages; ++page) heap[page * kPage] = 1;
+  sum_of(heap);
+  sum_of(heap);
+  std::puts("ready");
+  std::fflush(stdout);
+
+  char line = 0;
+  if (read(STDIN_FILENO, &line, 1) == 1) may_write.release();
+  if (read(STDIN_FILENO, &line, 1) == 1) may_protect.release();
+  if (read(STDIN_FILENO, &line, 1) == 1) scattered(heap, 0) = 2;
+  sum_of(heap);
+  std::puts(sum_of(heap) == kPages + 1 ? "right" : "wrong");
+}

@@ -1,0 +1,201 @@
+"""Neither a user nor a name server keeps the host daemon from starting, and a start that fails harms nobody."""
+
+import fcntl
+import os
+import shutil
+import signal
+import socket
+import stat
+import sys
+import time
+
+import pytest
+
+from local_cluster import execute, wait_until
+from runs import ask, next_line, restart_host, shell, start_host, tell
+from users import NOBODY
+
+# Attaches with the arena at that address. Each line then names a descriptor to take its channel's place.
+CLIENT = """
+import fcntl, os, socket, struct, sys
+door = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+door.connect(sys.argv[1])
+VERSION, ATTACH, NEW_USERFAULTFD, PIDFD_THREAD = 8, 2, 0xAA00, os.O_EXCL
+door.send(struct.pack("II16s1000s", VERSION, ATTACH, os.urandom(16), b"odd"))
+device, channel, doorbell = socket.recv_fds(door, 512, 3)[1]
+faults = fcntl.ioctl(device, NEW_USERFAULTFD, os.O_NONBLOCK)
+socket.send_fds(door, [struct.pack("Qiii492x", int(sys.argv[2]), faults, channel, doorbell)],
+                [faults, os.pidfd_open(os.getpid(), PIDFD_THREAD)])
+print(door.recv(512)[4:256].strip(bytes(1)).decode() or "attached")
+
+def sealed():
+    file = os.memfd_create("sealed", os.MFD_ALLOW_SEALING)
+    os.ftruncate(file, os.fstat(channel).st_size)
+    fcntl.fcntl(file, fcntl.F_ADD_SEALS, fcntl.fcntl(channel, fcntl.F_GET_SEALS) | fcntl.F_SEAL_WRITE)
+    return file
+
+def read_only():
+    return os.open(f"/proc/self/fd/{channel}", os.O_RDONLY)
+
+for line in sys.stdin:
+    os.dup2(globals()[line.strip()](), channel)
+    print("replaced")
+"""
+BINDER = """
+import socket, sys
+port = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+port.bind((sys.argv[1], int(sys.argv[2])))
+input("bound\\n")
+"""
+# Forks until it is told to stop, and then prints how many children were killed.
+FORKER = """
+import os, select, sys
+print("ready")
+killed = 0
+while not select.select([sys.stdin], [], [], 0)[0]:
+    killed += os.waitpid(os.fork() or os._exit(0), 0)[1] != 0
+print(killed)
+"""
+
+
+def python(script, *words):
+    return [sys.executable, "-u", "-c", script, *words]
+
+
+def forkers(rig):
+    started = [rig.start(python(FORKER), attach="at-once") for _ in range(8)]
+    assert [next_line(forker) for forker in started] == ["ready"] * 8
+    return started
+
+
+@pytest.mark.parametrize("folder", ["host0.identity", "host0.state"])
+def test_a_users_lock_on_a_folder_keeps_no_daemon_out(rig, folder):
+    rig.recorder().do("work")
+    [path] = [place / folder for place in (rig.dir, rig.memory) if (place / folder).exists()]
+    path.chmod(0o755)
+    rig.kill("host0")
+    assert next_line(rig.spawn(["flock", path, "sh", "-c", "echo locked; read line"], **NOBODY)) == "locked"
+    assert start_host(rig) is None
+    second = execute(rig.command_of("host0"), check=False)
+    assert second.returncode == 1 and "another host daemon is using" in second.stderr
+    rig.verify()
+
+
+def test_a_daemon_that_locks_only_the_folders_is_respected_and_kept_out(rig):
+    """As release 0.6.0 does."""
+    state = rig.memory / "host0.state"
+    folder = os.open(state, os.O_RDONLY)
+    with pytest.raises(BlockingIOError):
+        fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    rig.kill("host0")
+    fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    with open(state / "host", "r+b"):
+        assert start_host(rig) == 1 and "another host daemon is using" in rig.logs()["host0"]
+    os.close(folder)
+
+
+@pytest.mark.parametrize("owner, mode", [(NOBODY["user"], 0o700), (0, 0o777 | stat.S_ISVTX)], ids=["a user's", "open"])
+@pytest.mark.parametrize("option", ["state_dir", "identity_dir"])
+def test_a_folder_that_users_can_change_is_refused(rig, option, owner, mode):
+    rig.kill("host0")
+    folder = rig.memory / "made-before"
+    folder.mkdir()
+    folder.chmod(mode)
+    os.chown(folder, owner, 0)
+    words = rig.command_of("host0", **{"state_dir": rig.memory / "new", option: folder})
+    for command in words, [*words, "--check-config"]:
+        assert f"other users can change {folder}" in execute(command, check=False, timeout=20).stderr
+    assert os.listdir(folder) == []
+
+
+@pytest.mark.parametrize("programs_wait", [True, False])
+def test_a_user_who_takes_the_operators_port_stops_no_paging(rig, programs_wait):
+    if programs_wait:
+        rig.recorder().do("work")
+    rig.kill("host0")
+    user = rig.spawn(python(BINDER, *rig.address("host0").split(":")), **NOBODY)
+    assert next_line(user) == "bound"
+    assert start_host(rig) is None
+    rig.recorder("newcomer").do("work")
+    rig.await_progress()
+    assert "until that port is free" in rig.logs()["host0"]
+    tell(user, "")
+    rig.await_health()
+    rig.verify()
+
+
+def test_a_port_that_root_has_taken_is_an_error_only_if_no_program_waits(rig):
+    program = shell(rig, "waiting", attach="at-once")
+    rig.kill("host0")
+    assert next_line(rig.spawn(python(BINDER, *rig.address("host0").split(":")))) == "bound"
+    assert start_host(rig) is None
+    tell(program, "exit")
+    wait_until(lambda: not list(rig.memory.glob("host0.state/run-*")))
+    rig.kill("host0")
+    assert start_host(rig) == 1 and "Address already in use" in rig.logs()["host0"].splitlines()[-1]
+
+
+@pytest.mark.parametrize("address", [2**64 - 4096, 2**47 - 4096])
+def test_an_arena_beyond_the_address_space_is_refused(rig, address):
+    client = rig.spawn(python(CLIENT, rig.socket(), address), **NOBODY)
+    assert next_line(client) == "the arena lies beyond the address space"
+    restart_host(rig)
+
+
+@pytest.mark.parametrize("stand_in", ["sealed", "read_only"])
+def test_a_channel_that_cannot_be_mapped_costs_only_its_process(rig, stand_in):
+    rig.recorder().do("work")
+    client = rig.spawn(python(CLIENT, rig.socket(), 2**45), **NOBODY)
+    assert next_line(client) == "attached" and ask(client, stand_in) == "replaced"
+    restart_host(rig)
+    assert client.wait(20) == -9
+    rig.verify()
+
+
+def test_silent_name_servers_hold_up_no_restart(rig):
+    rig.recorder().do("work")
+    (rig.dir / "resolv.conf").write_text("nameserver 127.0.0.53\noptions timeout:30 attempts:5\n")
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as silent:
+        silent.bind(("127.0.0.53", 53))
+        for node in "host0", "donor0":
+            rig.wrap(node, ["unshare", "--mount", "sh", "-ec", 'mount --bind "$0" /etc/resolv.conf; exec "$@"',
+                            rig.dir / "resolv.conf"])
+            rig.configure(node, seeds=["one.test:7400", "two.test:7400"])
+        rig.restart("host0", "donor0")
+        rig.await_health()
+    rig.verify()
+
+
+def test_a_long_pause_of_the_daemon_kills_no_child(rig):
+    started = forkers(rig)
+    time.sleep(0.5)
+    rig.pause("host0")
+    time.sleep(11)
+    rig.resume("host0")
+    assert [ask(forker, "") for forker in started] == ["0"] * 8
+
+
+def test_starts_beside_a_taken_port_kill_no_child(rig):
+    started = forkers(rig)
+    rig.kill("host0")
+    assert next_line(rig.spawn(python(BINDER, *rig.address("host0").split(":")))) == "bound"
+    assert any(start_host(rig) is None for _ in range(60))
+    assert [ask(forker, "") for forker in started] == ["0"] * 8
+
+
+def test_a_state_can_be_moved_back_after_a_start_that_failed(rig):
+    def move(source, destination):
+        execute(["cp", "--archive", "--sparse=always", source, destination])
+        shutil.rmtree(source)
+
+    rig.recorder()
+    state, elsewhere = rig.memory / "host0.state", rig.memory / "elsewhere"
+    rig.kill("host0", signal_number=signal.SIGTERM)
+    move(state, elsewhere)
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as taken:
+        taken.bind(str(rig.memory / "taken.sock"))
+        taken.listen()
+        assert start_host(rig, state_dir=elsewhere, socket=rig.memory / "taken.sock") == 1
+    move(elsewhere, state)
+    assert start_host(rig, state_dir=state, socket=rig.socket()) is None, rig.logs()["host0"].splitlines()[-1]
+    rig.verify()

@@ -1,0 +1,59 @@
+"""A process that waits in the kernel, with the lock of its address space, holds up no other."""
+
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+from local_cluster import execute, of_each_thread, wait_until
+from record import CLIENTS
+from runs import ask, next_line, shell, start_host, tell
+
+pytestmark = pytest.mark.guest("6.18", modules=["ext4"])
+
+
+def states_of(pid):
+    return [stat.rpartition(")")[2].split()[0] for stat in of_each_thread(pid, "stat").values()]
+
+
+def wait_in(process, function):
+    tell(process, "")
+    wait_until(lambda: any(function in stack for stack in of_each_thread(process.pid, "stack").values()), 60, function)
+
+
+def is_served(forker):
+    return ask(forker, "/bin/echo served") == "served"
+
+
+def test_stuck_processes_hold_up_no_fork_command_or_restart(make_rig):
+    execute(["sh", "-ec", "mkfs.ext4 -q /dev/vda 16M; mount /dev/vda /mnt; truncate --size=4K /mnt/file"])
+    rig = make_rig(donors=2, cache="32M")
+    forker = shell(rig, "forker", attach="at-once")
+    stuck = [CLIENTS / "stuck", "/mnt/file"]
+    bystander, idle, writing = rig.spawn(stuck), rig.start(stuck, limit="1M"), rig.start(stuck, limit="1M")
+    assert [next_line(process) for process in (bystander, idle, writing)] == ["ready"] * 3
+    execute(["fsfreeze", "--freeze", "/mnt"])
+    try:
+        for process in bystander, idle, writing:
+            wait_in(process, "page_mkwrite")
+            wait_in(process, "mprotect")
+
+        rig.run(["true"], name="brief", attach="late")
+        assert is_served(forker)
+        wait_until(lambda: len(list(rig.memory.glob("host0.state/run-*"))) == 3, what="the brief run to end")
+        assert "forker" in rig.cli("top", timeout=25).stdout
+
+        tell(writing, "")
+        old = rig.pid("host0")
+        wait_until(lambda: any("mwriteprotect" in stack for stack in of_each_thread(old, "stack").values()))
+        os.kill(old, signal.SIGKILL)
+        wait_until(lambda: sorted(states_of(old)) == ["D", "Z"])
+        assert start_host(rig) is None, rig.logs()["host0"].splitlines()[-1]
+        assert is_served(forker)
+        rig.wait_for(lambda status: {idle.pid, writing.pid} <= {
+            each["pid"] for each in rig.entry(status, "host0")["partitions"]})
+        assert Path(f"/proc/{old}").exists()
+    finally:
+        execute(["fsfreeze", "--unfreeze", "/mnt"])
+    assert next_line(writing) == ask(idle, "") == "right"
