@@ -63,9 +63,9 @@ bool SideThread::await_end(Duration patience) {
   while (ended_.wait_for(kBetweenLooks) != std::future_status::ready) {
     const Instant now = clock_now();
     const std::string status = "/proc/self/task/" + std::to_string(*tid_) + "/status";
-    const std::string state = word_in(status, "State:");
+    const bool runs = *tid_ == 0 || word_in(status, "State:") == "R";
     const uint64_t waits = number_in(status, "voluntary_ctxt_switches:");
-    if (std::exchange(waits_, waits) != waits || (state != "D" && state != "S")) {
+    if (std::exchange(waits_, waits) != waits || runs) {
       waiting_since_ = clock_now();
     } else if (waiting_since_ <= now - patience) {
       return false;

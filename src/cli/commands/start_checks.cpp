@@ -112,9 +112,11 @@ Result<> prepare_start(const Settings& settings, host::HostOptions& options) {
     FARFENCE_TRY(of_option(settings, "identity-dir", writable_directory_for(options.identity_dir)));
   FARFENCE_TRY(
       of_option(settings, "state-dir", writable_directory_for(options.state_dir).and_then(require_tmpfs)));
-  FARFENCE_TRY(host::StateDir::check({options.identity_dir, options.state_dir, options.listen}));
+  const host::Places places{options.identity_dir, options.state_dir, options.listen, options.socket_path};
+  FARFENCE_TRY(host::StateDir::check(places));
   if (!settings.flag("check-config")) return {};
-  // A start checks this once it has locked the state.
+  // A start checks these once it has locked the state.
+  FARFENCE_TRY(host::StateDir::check_socket(places));
   FARFENCE_TRY(host::check_for_later_features(options.state_dir));
   // A start goes on in spite of this, since programs wait for it.
   return host::check_room_for_recorded_runs(options.state_dir, options.cache);

@@ -235,7 +235,8 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
   cache_options.processor_time = [](int pid) { return processor_time_of(pid).value_or(Duration()); };
   const auto cache = Cache::create(cache_options);
   FARFENCE_TRY(cache);
-  const auto state = StateDir::open({options.identity_dir, options.state_dir, options.listen});
+  const auto state =
+      StateDir::open({options.identity_dir, options.state_dir, options.listen, options.socket_path});
   FARFENCE_TRY(state);
   const absl::Cleanup if_the_start_fails = [&] { state->note_stop(); };
   FARFENCE_TRY(check_for_later_features(options.state_dir));

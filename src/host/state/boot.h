@@ -2,9 +2,12 @@
 
 #include <cstdint>
 
+#include "base/text.h"
 #include "crypto/page_seal.h"
 
 namespace farfence::host {
+
+using SocketPath = FixedText<256>;
 
 // A boot is the life of one state: from a daemon's start with none, until the machine stops. Donors know each
 // by a key of its own, so no boot can touch another's pages.

@@ -53,6 +53,7 @@ struct HostRecord {
   // Features whose fields, in any record, are up to date. Each daemon clears those that it lacks.
   std::atomic<channel::Features> kept_up;
   channel::Release release;  // Of the last daemon.
+  SocketPath socket;         // At which the records' programs call. Release 0.6.0 leaves it empty.
   alignas(1024) Boot boot;
   alignas(1024) Custody custody;
   Name kernel_boot;  // In which the records' pids and pidfd inodes were given. Another gives them again.

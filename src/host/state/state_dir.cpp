@@ -58,6 +58,11 @@ Result<RecordFile> map_record(Fd file) {
   });
 }
 
+SocketPath socket_of(const Places& places) {
+  std::error_code out_of_reach;
+  return SocketPath::from(fs::weakly_canonical(fs::absolute(places.socket), out_of_reach).native());
+}
+
 // `first_key` supplies the key if identity-dir has none yet.
 Result<Succession> plan(const Places& places, Result<Key> (*first_key)(const fs::path&)) {
   const auto state = StateDir::look_into(places.state_dir);
@@ -86,6 +91,7 @@ Result<std::optional<FoundState>> StateDir::look_into(const fs::path& state_dir)
   if (!host || pread(host.get(), &format, sizeof format, offsetof(HostRecord, format)) < 0 ||
       pread(host.get(), &found.boot, sizeof found.boot, offsetof(HostRecord, boot)) < 0 ||
       pread(host.get(), &found.kernel_boot, sizeof(Name), offsetof(HostRecord, kernel_boot)) < 0 ||
+      pread(host.get(), &found.socket, sizeof found.socket, offsetof(HostRecord, socket)) < 0 ||
       pread(host.get(), &custody, sizeof custody, offsetof(HostRecord, custody)) < 0) {
     return fail_errno("cannot read the state in {}", state_dir.string());
   }
@@ -122,6 +128,13 @@ Result<> StateDir::check(const Places& places) {
   return {};
 }
 
+Result<> StateDir::check_socket(const Places& places) {
+  const FoundState state = look_into(places.state_dir).value_or(std::nullopt).value_or(FoundState());
+  if (!state.has_records || state.socket == SocketPath() || state.socket == socket_of(places)) return {};
+  return fail("the programs in {} call the daemon at {}; keep that socket until a daemon has seen them end",
+              places.state_dir.string(), state.socket.view());
+}
+
 Result<> StateDir::lock(const Places& places) {
   auto of_state = lock_state(places.state_dir, remains_);
   FARFENCE_TRY(of_state);
@@ -147,6 +160,7 @@ Result<StateDir> StateDir::open(const Places& places) {
         "directory and give this daemon its own listen",
         places.state_dir.string());
   }
+  FARFENCE_TRY(check_socket(places));
 
   const fs::path path = places.state_dir / kHostRecordName;
   auto host = Mapping::file(path, sizeof(HostRecord));
@@ -157,6 +171,7 @@ Result<StateDir> StateDir::open(const Places& places) {
   state.host().custody.device = custody.device;
   std::atomic_ref(state.host().custody.inode) = custody.inode;
   state.host().boot = state.succession_.boot;
+  state.host().socket = socket_of(places);
   state.host().kernel_boot = own_kernel_boot();
   state.host().format = kStateFormat;
   FARFENCE_TRY(note_start(places, state.succession_.boot).or_else([&](const auto&) { state.note_stop(); }));

@@ -25,6 +25,8 @@ class StateDir {
  public:
   // Whether this daemon can go on from the files that an earlier one left. Changes nothing.
   static Result<> check(const Places& places);
+  // Whether the programs would find this daemon. `open` checks it too, once it knows that they are its own.
+  static Result<> check_socket(const Places& places);
   // Starts a new incarnation.
   static Result<StateDir> open(const Places& places);
   // Nothing if it holds no state.

@@ -19,12 +19,14 @@ struct Places {
   std::filesystem::path identity_dir;  // Survives a reboot.
   std::filesystem::path state_dir;     // On tmpfs: survives the daemon, but not a reboot.
   Address listen;
+  std::filesystem::path socket;
 };
 
 // What a state directory holds.
 struct FoundState {
   Boot boot;
   Name kernel_boot;
+  SocketPath socket;
   bool has_records = false;
   bool copied_in_use = false;
 };

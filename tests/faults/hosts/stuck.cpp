@@ -1,8 +1,8 @@
 // stuck FILE: gets stuck with the lock of its address space, once the file's file system is frozen.
 //
 // Each line of input starts a step. A thread writes to the file's mapping, and waits. Another changes that
-// mapping, and waits for the first with the lock. Last, the main thread writes to a page of its heap that it
-// has only read since it was fetched. Once all go on, it prints whether its heap is right.
+// mapping, and waits for the first with the lock. Last, the main thread writes to pages of its heap that it
+// has only read since they were fetched. Once all go on, it prints whether its heap is right.
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -14,7 +14,8 @@
 namespace {
 
 constexpr size_t kPage = 4096;
-constexpr size_t kPages = 1024;
+constexpr size_t kPages = 512;
+constexpr size_t kRewritten = 16;
 
 std::binary_semaphore may_write(0);
 std::binary_semaphore may_protect(0);
@@ -51,7 +52,8 @@ int main(int /*count*/, char** words) {
   char line = 0;
   if (read(STDIN_FILENO, &line, 1) == 1) may_write.release();
   if (read(STDIN_FILENO, &line, 1) == 1) may_protect.release();
-  if (read(STDIN_FILENO, &line, 1) == 1) scattered(heap, 0) = 2;
+  if (read(STDIN_FILENO, &line, 1) != 1) return 1;
+  for (size_t back = 0; back < kRewritten; ++back) scattered(heap, kPages - back) = 2;
   sum_of(heap);
-  std::puts(sum_of(heap) == kPages + 1 ? "right" : "wrong");
+  std::puts(sum_of(heap) == kPages + kRewritten ? "right" : "wrong");
 }

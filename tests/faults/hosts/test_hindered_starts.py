@@ -193,9 +193,22 @@ def test_a_state_can_be_moved_back_after_a_start_that_failed(rig):
     rig.kill("host0", signal_number=signal.SIGTERM)
     move(state, elsewhere)
     with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as taken:
-        taken.bind(str(rig.memory / "taken.sock"))
+        rig.socket().unlink()
+        taken.bind(str(rig.socket()))
         taken.listen()
-        assert start_host(rig, state_dir=elsewhere, socket=rig.memory / "taken.sock") == 1
+        assert start_host(rig, state_dir=elsewhere) == 1 and "is serving" in rig.logs()["host0"]
     move(elsewhere, state)
-    assert start_host(rig, state_dir=state, socket=rig.socket()) is None, rig.logs()["host0"].splitlines()[-1]
+    assert start_host(rig, state_dir=state) is None, rig.logs()["host0"].splitlines()[-1]
     rig.verify()
+
+
+def test_the_socket_changes_only_once_its_programs_have_ended(rig):
+    program, other = shell(rig, "waiting"), rig.memory / "other.sock"
+    check = [*rig.command_of("host0", socket=other), "--check-config"]
+    assert "keep that socket" in execute(check, check=False).stderr
+    rig.kill("host0")
+    assert start_host(rig, socket=other) == 1
+    assert start_host(rig, socket=rig.socket()) is None
+    tell(program, "exit")
+    wait_until(lambda: execute(check, check=False).returncode == 0)
+    restart_host(rig, socket=other)

@@ -27,7 +27,8 @@ def is_served(forker):
 
 
 def test_stuck_processes_hold_up_no_fork_command_or_restart(make_rig):
-    execute(["sh", "-ec", "mkfs.ext4 -q /dev/vda 16M; mount /dev/vda /mnt; truncate --size=4K /mnt/file"])
+    execute(["sh", "-ec", "mkfs.ext4 -q -E nodiscard -O ^has_journal /dev/vda 1M;"
+                          "mount /dev/vda /mnt; truncate --size=4K /mnt/file"])
     rig = make_rig(donors=2, cache="32M")
     forker = shell(rig, "forker", attach="at-once")
     stuck = [CLIENTS / "stuck", "/mnt/file"]
