@@ -14,5 +14,7 @@
 | `lint` | clang-format, shellcheck, flake8, mypy and clang-tidy. `scripts/lint FILE` runs clang-tidy on one file |
 | `compile` | `sanitize`, `debian13` and `lint`, side by side, which is how `make test` runs them |
 
+A test that is marked `guest` runs in a small emulated machine with one of Debian's kernels, as part of its stage. `tests/guest_machine.py` says how.
+
 `scripts/guest` boots Debian 13 in QEMU and runs `tests/guest`, which need a machine to themselves. They install the package, follow
 [the recipes](../docs/deploy.md) under systemd and Docker, and have the kernel merge, migrate and swap clean pages. `scripts/guest COMMAND` runs anything else there.
