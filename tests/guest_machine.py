@@ -24,6 +24,8 @@ from local_cluster import BUILD, execute
 
 KERNELS = Path(os.environ.get("FARFENCE_KERNELS", BUILD / "kernels"))
 REPORTS = os.environ.get("FARFENCE_GUEST_REPORTS")  # Set only in the guest.
+# Under Debian 12's QEMU, one core can meet the breakpoint with which another is patching the kernel's code.
+EMULATORS_FAULT = "Oops: int3"
 BOOT_MODULES = ["virtio_pci", "virtio_blk", "9pnet_virtio", "9p", "overlay"]
 INIT = """#!/busybox sh
 /busybox --install -s /
@@ -104,22 +106,28 @@ def _make_initrd(work, kernel, script):
     return work / "initrd"
 
 
+def _boot(work, kernel, script, options):
+    execute(["truncate", "--size=1G", work / "disk"])
+    console = execute(
+        ["qemu-system-x86_64", "-accel", "tcg", "-cpu", "max", "-nodefaults", "-display", "none", "-no-reboot",
+         "-serial", "stdio", "-serial", f"file:{work}/reports",
+         "-virtfs", "local,path=/,mount_tag=outside,security_model=none,readonly=on,multidevs=remap",
+         "-drive", f"file={work}/disk,format=raw,if=virtio,cache=unsafe", *options,
+         "-kernel", next(kernel.glob("boot/vmlinuz-*")), "-initrd", _make_initrd(work, kernel, script),
+         "-append", "console=ttyS0 quiet panic=-1 oops=panic mitigations=off"], input="", timeout=None).stdout
+    return console, [json.loads(line) for line in (work / "reports").read_text().split("\n")[:-1]]
+
+
 def _reports_from_guest(item, series, modules=(), cores=3, mib=2048, qemu=()):
     kernel = _kernel(series)
     command = [sys.executable, "-m", "pytest", "--quiet", "--tb=short", "-p", "no:xdist", item.nodeid]
     script = START.format(modules=" ".join(modules), kernel=shlex.quote(str(kernel)), build=shlex.quote(str(BUILD)),
                           root=shlex.quote(str(item.config.rootpath)), pytest=shlex.join(command))
-    with tempfile.TemporaryDirectory(prefix="farfence-guest-") as folder:
-        work = Path(folder)
-        execute(["truncate", "--size=1G", work / "disk"])
-        console = execute(
-            ["qemu-system-x86_64", "-accel", "tcg", "-cpu", "max", "-smp", cores, "-m", mib, "-nodefaults",
-             "-display", "none", "-no-reboot", "-serial", "stdio", "-serial", f"file:{work}/reports",
-             "-virtfs", "local,path=/,mount_tag=outside,security_model=none,readonly=on,multidevs=remap",
-             "-drive", f"file={work}/disk,format=raw,if=virtio,cache=unsafe", *qemu,
-             "-kernel", next(kernel.glob("boot/vmlinuz-*")), "-initrd", _make_initrd(work, kernel, script),
-             "-append", "console=ttyS0 quiet panic=-1 mitigations=off"], input="", timeout=None).stdout
-        reports = [json.loads(line) for line in (work / "reports").read_text().splitlines()]
+    for _ in range(3):
+        with tempfile.TemporaryDirectory(prefix="farfence-guest-") as work:
+            console, reports = _boot(Path(work), kernel, script, ["-smp", cores, "-m", mib, *qemu])
+        if EMULATORS_FAULT not in console:
+            break
     assert reports and reports[-1]["when"] == "teardown", f"the guest did not finish the test:\n{console}"
     return [item.config.hook.pytest_report_from_serializable(config=item.config, data=report) for report in reports]
 
