@@ -1,5 +1,6 @@
 """New cgroups of either version, each as near to this process's own as its version allows."""
 
+import copy
 import os
 import tempfile
 from pathlib import Path
@@ -10,7 +11,7 @@ from local_cluster import MiB, wait_until
 class Cgroup:
     """A context manager. Raises PermissionError if none can be made."""
 
-    def __init__(self, controller):
+    def __init__(self, controller, suffix=""):
         lines = [line.split(":", 2) for line in Path("/proc/self/cgroup").read_text().splitlines()]
         own = {name: path for _, names, path in lines for name in names.split(",")}
         self.is_v1 = controller in own
@@ -21,7 +22,7 @@ class Cgroup:
                        if controller in (parent / "cgroup.subtree_control").read_text().split()]
         if not parents or not os.access(parents[0], os.W_OK):
             raise PermissionError(f"needs permission to make a {controller} cgroup")
-        self.path = Path(tempfile.mkdtemp(prefix="farfence-test-", dir=parents[0]))
+        self.path = Path(tempfile.mkdtemp(prefix="farfence-test-", suffix=suffix, dir=parents[0]))
 
     def __enter__(self):
         return self
@@ -44,16 +45,31 @@ def made_or_skipped(kind, *words):
 
 
 class MemoryCgroup(Cgroup):
-    def __init__(self, mib):
-        super().__init__("memory")
-        self._limit = self.path / ("memory.limit_in_bytes" if self.is_v1 else "memory.max")
+    def __init__(self, mib, suffix=""):
+        super().__init__("memory", suffix)
         self.limit(mib)
+
+    @property
+    def _limit(self):
+        return self.path / ("memory.limit_in_bytes" if self.is_v1 else "memory.max")
 
     def limit(self, mib):
         self._limit.write_text(str(mib * MiB))
 
     def used_mib(self):
         return int((self.path / ("memory.usage_in_bytes" if self.is_v1 else "memory.current")).read_text()) // MiB
+
+    def child(self, name):
+        """Only for version 2, and in a guest, since nothing removes it."""
+        (self.path / "cgroup.subtree_control").write_text("+memory")
+        child = copy.copy(self)
+        child.path = self.path / name
+        child.path.mkdir()
+        return child
+
+    def kills(self):
+        events = (self.path / ("memory.oom_control" if self.is_v1 else "memory.events")).read_text()
+        return int(events.split("oom_kill ")[1].split()[0])
 
     def lift_limit(self):
         self._limit.write_text("-1" if self.is_v1 else "max")

@@ -7,6 +7,14 @@ target_link_libraries(recorder_plain PRIVATE recorder)
 add_executable(recorder_library memory_library.cpp)
 target_link_libraries(recorder_library PRIVATE recorder farfence)
 
+add_executable(actor actor.cpp)
+target_link_libraries(actor PRIVATE Threads::Threads)
+
+add_executable(habits habits.cpp)
+target_link_libraries(habits PRIVATE Threads::Threads)
+# Lazy binding would touch more of its coroutine's stack.
+target_link_options(habits PRIVATE LINKER:-z,now)
+
 add_executable(neighbour neighbour.cpp)
 target_link_libraries(neighbour PRIVATE fmt::fmt Threads::Threads uring)
 
@@ -21,7 +29,9 @@ target_link_libraries(tunnel PRIVATE fmt::fmt)
 
 add_library(unsegmented MODULE unsegmented.cpp)
 add_library(spoiled_mapping MODULE spoiled_mapping.cpp)
-set_target_properties(unsegmented spoiled_mapping PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/faults)
+add_library(guarded_heap MODULE guarded_heap.cpp)
+set_target_properties(unsegmented spoiled_mapping guarded_heap
+                      PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/faults)
 
-set_target_properties(recorder_plain recorder_library neighbour stopwatch tenant tunnel
+set_target_properties(recorder_plain recorder_library actor habits neighbour stopwatch tenant tunnel
                       PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/faults)
