@@ -17,4 +17,6 @@ It is the next thing to try. Counting the pages that donors pulled showed nothin
 
 Giving heartbeats [a queue of their own in the donor](../donor-threads.md) did not cure it, since the queue that delays them is the link's.
 
-**Test.** `test_a_cold_start_on_slow_links_leaves_no_copy_out` in `tests/faults/network/test_unknown_link_rates.py`, expected to fail.
+**Not only at a cold start.** A model found that 0.6.0 does the same whenever jobs on several hosts start together after a few seconds of rest. By its reading, their first writes go out before any credit or delay has come back.
+
+**Tests,** expected to fail: `test_a_cold_start_on_slow_links_leaves_no_copy_out` in `tests/faults/network/test_unknown_link_rates.py`, and `test_jobs_start_together_over_slow_links_after_a_rest` in `tests/faults/network/test_stalls_beside_bad_links.py`.

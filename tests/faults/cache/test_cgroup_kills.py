@@ -1,0 +1,135 @@
+"""Programs that share a memory cgroup are paged or refused, and the kernel kills none of them."""
+
+import signal
+import time
+from pathlib import Path
+
+import pytest
+
+from actors import ACTOR, Actor, Service
+from cgroups import MemoryCgroup
+from fleets import holds_within
+from record import await_ok
+from runs import ask, restart_host
+from stores.test_competing_for_memory import inside
+from tenants import assert_comes_to, make_cgroup
+
+__all__ = ["make_cgroup"]
+
+REFUSED = "ended with status 125"
+WITHOUT_CGROUPS = ["unshare", "--mount", "sh", "-c", 'umount --lazy /sys/fs/cgroup && exec "$0" "$@"']
+shows_a_kill = {"shows": "the cgroup killed", "depends_on_timing": True}
+
+
+def assert_no_kill(cgroup, actor, script, seconds=0, refusal=None):
+    """While the actor acts that out, or for so long afterwards."""
+    answer = actor.ask(script)
+    assert not holds_within(seconds, cgroup.kills), "the cgroup killed a process"
+    assert isinstance(answer, int) or answer == refusal
+
+
+@pytest.mark.known_bug("cgroup-of-a-process-is-missed", **shows_a_kill)
+def test_a_program_whose_first_thread_has_ended(make_cgroup, make_rig):
+    rig, cgroup = make_rig(cache="256M"), make_cgroup(96)
+    job = Actor(rig, "job", "fill 16", "end-first-thread", cgroup=cgroup)
+    time.sleep(1.5)  # The daemon looks at each process's cgroups once a second.
+    assert_no_kill(cgroup, job, "repeat 32; fill 4; sleep 50000")
+
+
+@pytest.mark.known_bug("cgroup-of-a-process-is-missed", **shows_a_kill)
+def test_a_program_that_grows_just_after_it_has_entered(make_cgroup, make_rig):
+    rig, cgroup = make_rig(cache="256M"), make_cgroup(96)
+    job = Actor(rig, "job", "fill 16")
+    cgroup.enter(job.pid)
+    assert_no_kill(cgroup, job, "fill 160")
+
+
+@pytest.mark.known_bug("unmounted-cgroups-are-guessed", **shows_a_kill)
+def test_a_program_in_the_cgroup_of_a_daemon_that_has_none_mounted(make_cgroup, make_rig):
+    rig, cgroup = make_rig(cache="192M"), make_cgroup(320)
+    rig.wrap("host0", inside(cgroup) + WITHOUT_CGROUPS)
+    restart_host(rig)
+    assert ask(rig.spawn([ACTOR], preexec_fn=cgroup.enter), "fill 180") == "0"
+    assert_no_kill(cgroup, Actor(rig, "job", cgroup=cgroup), "fill 300")
+
+
+@pytest.mark.known_bug("unmounted-cgroups-are-guessed", **shows_a_kill)
+def test_a_program_in_a_small_cgroup_that_the_daemon_cannot_see(make_cgroup, make_rig):
+    rig, cgroup = make_rig(cache="192M"), make_cgroup(64)
+    rig.wrap("host0", WITHOUT_CGROUPS)
+    restart_host(rig)
+    assert_no_kill(cgroup, Actor(rig, "job", cgroup=cgroup), "fill 200", refusal=REFUSED)
+
+
+@pytest.mark.known_bug("first-local-memory-overfills-a-cgroup", **shows_a_kill)
+def test_many_workers_that_each_rewrite_a_small_heap(make_cgroup, make_rig):
+    rig, cgroup = make_rig(cache="256M"), make_cgroup(192)
+    parent = Actor(rig, "parent", "fill 6", cgroup=cgroup, attach="late")
+    assert_no_kill(cgroup, parent, "repeat 40; sleep 100000; child; write", seconds=1)
+
+
+@pytest.mark.known_bug("first-local-memory-overfills-a-cgroup", **shows_a_kill)
+def test_a_reservation_that_does_not_fit_beside_the_first_local_memory(make_cgroup, make_rig):
+    rig, cgroup = make_rig(cache="256M"), make_cgroup(64)
+    service = Actor(rig, "service", cgroup=cgroup, reserve="53M", attach="late")
+    assert_no_kill(cgroup, service, "fill 7; fill 120; thread; repeat; write-any", seconds=5, refusal=REFUSED)
+
+
+@pytest.mark.known_bug("cgroups-room-is-promised-twice", **shows_a_kill)
+def test_a_new_reservation_beside_a_job_that_fills_the_cgroup(make_cgroup, make_rig):
+    rig, cgroup = make_rig(cache="512M"), make_cgroup(256)
+    Actor(rig, "job", "fill 280", "write", "thread; repeat; write", cgroup=cgroup)
+    service = Actor(rig, "service", cgroup=cgroup, reserve="100M")
+    assert_no_kill(cgroup, service, "fill 100", seconds=1, refusal=REFUSED)
+
+
+@pytest.mark.known_bug("cgroups-room-is-promised-twice", **shows_a_kill)
+def test_two_services_that_take_snapshots_at_once(make_cgroup, make_rig):
+    rig = make_rig(cache="512M")
+    for _ in range(3):
+        cgroup = make_cgroup(256)
+        one, other = (Service(rig, name, "fill 70", "thread; repeat; write", cgroup=cgroup) for name in "ab")
+        for service in one, other:
+            assert_comes_to(service.mib, 70)
+        time.sleep(1)  # For the daemon to see what the cgroup has to spare.
+        one.tell("child")
+        assert_no_kill(cgroup, other, "child", seconds=2, refusal="ENOMEM")
+        one.kill()
+        other.kill()
+
+
+@pytest.mark.known_bug("cgroups-room-is-promised-twice", **shows_a_kill)
+def test_the_workers_of_a_service_that_has_reserved_most_of_it(make_cgroup, make_rig):
+    rig, cgroup = make_rig(cache="512M", donors=6), make_cgroup(128)
+    service = Actor(rig, "service", "fill 96", cgroup=cgroup, reserve="96M", commit="touch", attach="at-once")
+    assert_no_kill(cgroup, service, "child 12; repeat; write-any 8; sleep 20", seconds=4, refusal="ENOMEM")
+
+
+@pytest.mark.known_bug("locks-are-granted-beyond-the-room", shows="the helper ended with status 137")
+def test_a_helper_that_locks_more_than_the_reservation_leaves(make_cgroup, make_rig):
+    rig, cgroup = make_rig(cache="512M"), make_cgroup(256)
+    service = Actor(rig, "service", "fill 180", "delegate", "map 80", cgroup=cgroup, reserve="180M")
+    assert (answer := service.ask("lock; write")) in (0, "ENOMEM"), f"the helper {answer}"
+
+
+@pytest.mark.known_bug("oom-kill-takes-a-bystander", shows="a bystander was killed", depends_on_timing=True)
+def test_bystanders_of_a_program_that_leaks_local_memory(make_cgroup, rig):
+    for _ in range(4):
+        cgroup = make_cgroup(160)
+        bystanders = [rig.spawn(["sleep", "inf"], preexec_fn=cgroup.enter) for _ in range(5)]
+        leaker = Actor(rig, "leaker", "fill 64", "thread 4; repeat; read-any", cgroup=cgroup, limit="16M")
+        assert leaker.ask("leak") == f"ended with status {-signal.SIGKILL}"
+        assert not holds_within(1.5, lambda: any(each.poll() for each in bystanders)), "a bystander was killed too"
+
+
+@pytest.mark.guest("6.12")
+@pytest.mark.known_bug("protected-page-cache-counts-as-free", **shows_a_kill)
+def test_a_program_beside_cached_files_that_cannot_be_reclaimed(make_rig):
+    rig = make_rig(donors=2, cache="128M", unbacked=True, polling_cores=0)
+    Path("/sys/fs/cgroup/cgroup.subtree_control").write_text("+memory")
+    whole = MemoryCgroup(96)
+    protected, own = whole.child("protected"), whole.child("own")
+    (protected.path / "memory.min").write_text("64M")
+    script = "exec < /dev/vda; head -c 48M > /dev/null; echo ok; exec sleep inf"  # The cache lasts while it is open.
+    await_ok(rig.spawn(["sh", "-c", script], preexec_fn=protected.enter), "the disk to be read")
+    assert_no_kill(whole, Actor(rig, "job", "map 72", cgroup=own), "repeat 72; write-on 256; sleep 100000")

@@ -1,0 +1,78 @@
+"""Runs that share a memory cgroup keep what they were granted there, and take no more than they use."""
+
+import pytest
+
+from actors import ACTOR, Actor, Service
+from cache.test_live_settings import set_host
+from fleets import holds_within, problems
+from local_cluster import wait_until
+from runs import tell, terms_of
+from stores.test_competing_for_memory import inside
+from tenants import assert_comes_to, assert_keeps, make_cgroup
+
+__all__ = ["make_cgroup"]
+
+SERVE = "thread; repeat; read-any 0 16; sleep 5000"
+
+
+@pytest.mark.known_bug("cgroup-drops-a-granted-reservation", shows="status does not say so", depends_on_timing=True)
+def test_status_shows_a_reservation_that_no_longer_fits_beside_another(make_cgroup, make_rig):
+    rig, cgroup = make_rig(cache="384M"), make_cgroup(256)
+    services = [Actor(rig, name, "pid", cgroup=cgroup, reserve="80M") for name in "ab"]
+    cgroup.limit(128)
+    time.sleep(1.5)  # For the daemon to see the new limit.
+    for service in services:
+        service.tell("map 81; thread; repeat; write-any 0 64; sleep 1000")
+    assert holds_within(5, lambda: "RESERVATION_SHORT" in problems(rig)), "one is short, but status does not say so"
+
+
+@pytest.mark.known_bug("cgroup-drops-a-granted-reservation", shows="it kept only|service has ended",
+                       depends_on_timing=True)
+def test_a_reservation_is_kept_from_a_run_that_enters_the_cgroup_later(make_cgroup, make_rig):
+    rig, cgroup = make_rig(cache="384M"), make_cgroup(160)
+    service = Actor(rig, "service", "fill 49", SERVE, cgroup=cgroup, reserve="48M")
+    assert_comes_to(service.mib, 48)
+    tell(rig.start([*inside(cgroup), ACTOR], reserve="120M", attach="late"), "fill 200; repeat; read-any")
+    assert_keeps(service.mib, 48, seconds=8)
+
+
+@pytest.mark.known_bug("cgroup-drops-a-granted-reservation", shows="more than the cgroup can hold")
+@pytest.mark.parametrize("neighbour_mib, new_mib", [(48, 120), (0, 200)], ids=["beside another", "detached"])
+def test_set_host_refuses_a_reservation_that_the_cgroup_cannot_hold(make_cgroup, make_rig, neighbour_mib, new_mib):
+    rig, cgroup = make_rig(cache="384M", reservations="graph=48M"), make_cgroup(160)
+    graph = Actor(rig, "graph", "pid", cgroup=cgroup, attach="late")
+    if neighbour_mib:
+        Actor(rig, "neighbour", f"fill {neighbour_mib}", cgroup=cgroup, reserve=f"{neighbour_mib}M")
+    else:
+        graph.detach()
+    graph.do("fill 49")
+    set_host(rig, "--reserve", f"graph={new_mib}M", check=False)
+    assert terms_of(rig, "graph")[0] == 48, "it was granted more than the cgroup can hold"
+
+
+@pytest.mark.known_bug("headroom-is-not-lent-in-a-cgroup", shows="it kept only")
+def test_headroom_that_is_not_in_use_costs_a_neighbour_nothing(make_cgroup, make_rig):
+    rig, cgroup = make_rig(cache="512M"), make_cgroup(256)
+    service = Service(rig, "service", "fill 170", "read", SERVE, cgroup=cgroup)
+    assert_comes_to(service.mib, 168)
+    Actor(rig, "idle", "fill 10", cgroup=cgroup, headroom="140M")
+    assert_keeps(service.mib, 160, seconds=8)
+
+
+@pytest.mark.known_bug("cgroup-is-shared-evenly", shows="it kept only", depends_on_timing=True)
+def test_a_service_keeps_its_pages_from_a_job_that_would_gain_little(make_cgroup, make_rig):
+    rig, cgroup = make_rig(cache="512M"), make_cgroup(160)
+    service = Service(rig, "service", "fill 100", "read", SERVE, cgroup=cgroup)
+    assert_comes_to(service.mib, 99)
+    Actor(rig, "job", "fill 300", "thread; repeat; read-any", cgroup=cgroup)
+    assert_keeps(service.mib, 90, seconds=8)
+
+
+@pytest.mark.known_bug("stopped-run-starves-the-next", shows="it got only")
+def test_a_service_gets_its_share_beside_a_stopped_job_with_no_memory_to_spare(make_cgroup, make_rig):
+    rig, cgroup = make_rig(cache="512M"), make_cgroup(128)
+    job = Actor(rig, "job", "fill 160", "thread; repeat; read-any", cgroup=cgroup)
+    wait_until(lambda: job.mib() > 90)
+    job.stop()
+    service = Service(rig, "service", "fill 32", "thread; repeat; read-any", cgroup=cgroup)
+    assert_comes_to(service.mib, 28, patience=6)

@@ -1,0 +1,72 @@
+"""A large fork or mremap holds up neither the process's other threads nor its donors."""
+
+import time
+from pathlib import Path
+
+import pytest
+
+from actors import Actor, Service, assert_no_stall
+from fleets import await_memory, fullest, holds_within, problems
+from runs import start_host
+
+ALLOCATE = "thread; repeat; borrow 1; sleep 10000"
+
+
+def await_child(actor):
+    """Spins until its fork has made the child, or has returned. The daemon has then yet to adopt that child."""
+    children, end = Path(f"/proc/{actor.pid}/task/{actor.pid}/children"), time.monotonic() + 5
+    while not children.read_text() and time.monotonic() < end:
+        pass
+
+
+@pytest.mark.known_bug("long-calls-hold-up-other-threads", shows="an allocation waited", depends_on_timing=True)
+def test_other_threads_allocate_while_a_fork_moves_copies(make_rig):
+    rig = make_rig(donors=10, donor_mib=96, link="250Mbit")
+    await_memory(rig)
+    service = Actor(rig, "service", "fill 64", ALLOCATE, "helper", reserve="4M", limit="4M")
+    assert_no_stall([service], 0, "an allocation")
+
+
+@pytest.mark.known_bug("long-calls-hold-up-other-threads", shows="an allocation waited", depends_on_timing=True)
+def test_other_threads_allocate_during_an_mremap(make_rig):
+    job = Actor(make_rig(link="250Mbit"), "job", "fill 32", ALLOCATE, "move", limit="4M")
+    assert_no_stall([job], 0, "an allocation")
+
+
+@pytest.mark.known_bug("resumed-fork-holds-writes", shows="a write waited", depends_on_timing=True)
+def test_other_threads_write_while_a_resumed_fork_waits_for_a_repair(make_rig):
+    rig = make_rig(donors=4, link="200Mbit")
+    service = Actor(rig, "service", "fill 64", "read", "thread; repeat; write-any; sleep 10000", limit="4M")
+    donor = fullest(rig)
+    service.tell("child")
+    await_child(service)
+    rig.kill("host0", donor)
+    assert start_host(rig) is None
+    service.answer()
+    assert_no_stall([service], 0, "a write")
+
+
+@pytest.mark.known_bug("resumed-fork-loses-its-room", shows="fork returned a child that was killed",
+                       depends_on_timing=True)
+def test_a_fork_gives_a_living_child_or_none_though_its_room_is_taken_while_the_daemon_is_down(make_rig):
+    rig = make_rig(hosts=2, donor_mib=128)
+    await_memory(rig)
+    job, rival = Actor(rig, "job", "fill 16"), Service(rig, "rival", "take 12", host=1)
+    job.tell("child; read; exit")
+    await_child(job)
+    rig.kill("host0")
+    rival.do("hoard")
+    assert start_host(rig) is None
+    assert job.answer() == "ENOMEM" or job.do("reap") == 0, "fork returned a child that was killed"
+
+
+@pytest.mark.known_bug("snapshot-gets-donors-blamed", shows="no node failed", depends_on_timing=True)
+@pytest.mark.parametrize("copies", [2, 3])
+def test_the_snapshots_of_a_large_writer_leave_its_donors_in_good_standing(make_rig, copies):
+    rig = make_rig(donors=9, donor_mib=2560, unbacked=True, cache="128M")
+    service = Actor(rig, "service", "fill 480", "thread 2; repeat; write-any", reserve="64M", limit="64M",
+                    copies=copies)
+    rig.await_health()
+    service.do("thread; repeat; sleep 1000000; reap; child; sleep 1000000; exit")
+    assert not holds_within(15, lambda: {"DONOR_AILING", "SINGLE_COPY", "THIRD_COPY_MISSING"} & set(problems(rig))), \
+        "no node failed, but writes went around a donor"

@@ -1,0 +1,105 @@
+"""No access waits a second while healthy donors have room, and donors that are merely busy count as healthy."""
+
+import time
+
+import pytest
+
+from actors import Actor, assert_no_stall
+from donors.test_ailing import firewalled, rules, set_mtu
+from fleets import await_memory, fullest, loads, problems
+from network.test_unknown_link_rates import count_silences, shape_links_to_donors
+from network.test_bad_paths import run
+from tunnelled import TunnelledRig
+
+shows_a_stall = {"shows": "an access waited", "depends_on_timing": True}
+
+
+def start_writers(rig, mib, **terms):
+    await_memory(rig)
+    writers = [Actor(rig, "writer", f"fill {mib}", limit="2M", **terms) for _ in range(8)]
+    rig.await_health()
+    for writer in writers:
+        writer.do("thread; repeat; write-any; sleep 150")
+    return writers
+
+
+@pytest.mark.known_bug("ailing-donor-is-gone-around-late", **shows_a_stall)
+def test_a_whole_rack_is_firewalled(make_rig):
+    set_mtu(1500)
+    rig = make_rig(donors=39, domains="abc" * 13, donor_mib=48, cache="128M")
+    writers = start_writers(rig, 16, copies=3)
+    with firewalled(rig, rig.donors[::3]):
+        assert_no_stall(writers, 7)
+
+
+@pytest.mark.known_bug("ailing-donor-is-gone-around-late", **shows_a_stall)
+def test_a_donors_link_falls_to_2_mbit(make_rig):
+    set_mtu(1500)
+    rig = make_rig(donors=9, domains="abc" * 3, donor_mib=128, cache="128M", link=None, latency=None)
+    writers = start_writers(rig, 24)
+    run("tc qdisc add dev lo root handle 1: htb direct_qlen 10000",
+        "tc class add dev lo parent 1: classid 1:1 htb rate 2mbit quantum 9000",
+        "tc qdisc add dev lo parent 1:1 bfifo limit 256000")
+    held = loads(rig)
+    for donor in sorted(held, key=held.get, reverse=True)[:4]:
+        with rules("output", f"ip daddr {rig.ip(donor)} meta priority set {0x10001}"):
+            assert_no_stall(writers, 6)
+        rig.await_health()
+
+
+@pytest.mark.known_bug("ailing-donor-is-gone-around-late", **shows_a_stall)
+def test_a_donors_answers_come_later_and_later(own_network, make_cluster):
+    rig = make_cluster(TunnelledRig, donors=9, domains="abc" * 3, donor_mib=128, donor_mbit=1000, delay_us=20)
+    service = Actor(rig, "service", "fill 32", "read", "read", "thread; repeat; read-any; sleep 300", reserve="4M",
+                    limit="4M", wait="sleep")
+    late = fullest(rig)
+    for delay_ms in range(1, 750):  # Each way.
+        rig.shape(late, delay_us=1000 * delay_ms)
+        time.sleep(0.02)
+    assert_no_stall([service], 5)
+
+
+@pytest.mark.known_bug("filling-hosts-wait-for-frames", **shows_a_stall)
+def test_many_programs_fill_their_memory_at_once_over_slow_links(make_rig):
+    rig = make_rig(hosts=4, donor_mib=4096, unbacked=True, cache="256M", link=None, latency="700us")
+    terms = [{"limit": "4M"}] + [{"reserve": "2M", "limit": "2M"}] * 3
+    fillers = [Actor(rig, "filler", "map 12", host=host, **own) for host in range(4) for own in terms * 9]
+    shape_links_to_donors(rig)
+    for filler in fillers:
+        filler.do(f"thread; repeat {12 * 256}; write-on 1")
+    assert_no_stall(fillers, 10)
+
+
+@pytest.mark.known_bug("cold-start-makes-single-copies", shows="no node failed", depends_on_timing=True)
+def test_jobs_start_together_over_slow_links_after_a_rest(make_rig):
+    rig = make_rig(hosts=8, cache="32M", link=None, latency=None)
+    shape_links_to_donors(rig)
+
+    def silences_in_a_wave():
+        before, jobs = count_silences(rig), [Actor(rig, "job", "map 12", host=host, limit="8M") for host in range(8)]
+        for job in jobs:
+            job.tell("write")
+        for job in jobs:
+            assert job.answer() == 0
+            job.kill()
+        return count_silences(rig) - before
+
+    silences_in_a_wave()
+    for _ in range(2):
+        time.sleep(4)
+        assert not silences_in_a_wave(), "no node failed, but writes went around a silent donor"
+
+
+@pytest.mark.known_bug("status-reports-an-ended-wait", shows="the wait is over", depends_on_timing=True)
+def test_status_reports_no_wait_once_the_program_runs_again(make_rig):
+    rig = make_rig(donors=2)
+    job = Actor(rig, "job", "fill 32", "read", limit="4M")
+    for seconds in 3.8, 3.95, 4.1:
+        for donor in rig.donors:
+            rig.pause(donor)
+        assert job.ask("read-any 0 20", patience=seconds) == "no answer"
+        for donor in rig.donors:
+            rig.resume(donor)
+        assert job.answer() == 0
+        time.sleep(0.02)
+        assert "LONG_WAIT" not in problems(rig), "the wait is over"

@@ -1,0 +1,1 @@
+"""Runs that commit on touch, and the room that their processes share."""
