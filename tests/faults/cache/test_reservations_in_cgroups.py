@@ -1,5 +1,7 @@
 """Runs that share a memory cgroup keep what they were granted there, and take no more than they use."""
 
+import time
+
 import pytest
 
 from actors import ACTOR, Actor, Service
