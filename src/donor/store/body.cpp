@@ -1,5 +1,7 @@
 #include "donor/store/body.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -110,9 +112,9 @@ bool Body::still_has(const InPlace& page) const {
   return labelled_version(page.offset) == page.version && data_.labels[page.offset].seal == page.ending.seal;
 }
 
-Version Body::verify(uint32_t offset) {
+void Body::verify() {
   SealedPage page;
-  return read(offset, page);
+  for (uint32_t offset = 0; offset < kExtentPages; ++offset) read(offset, page);
 }
 
 Version Body::version(uint32_t offset) {
@@ -252,6 +254,27 @@ std::shared_ptr<Body> BodyPool::allocate(const CallerId& owner, uint64_t ticket,
 uint64_t BodyPool::draw_salt() {
   const std::lock_guard lock(slots_mutex_);
   return salts_.next();
+}
+
+void BodyPool::doubt_everything() {
+  for (std::mutex& mutex : page_locks_) const std::lock_guard checks_under_way_end(mutex);
+  const uint32_t slots = view_.slots();
+  for (Body::Known& known : std::span(known_.as<Body::Known>(), slots)) {
+    for (auto& word : known.intact) {
+      if (word != 0) word = 0;  // Unused ones take no memory.
+    }
+  }
+  losses.note_everything();
+}
+
+void BodyPool::heed_holes() {
+  const uint64_t found = medium_.holes_found();
+  if (found <= holes_heeded_) return;
+  const std::lock_guard lock(heeding_);
+  if (found <= holes_heeded_) return;
+  spdlog::error("part of the store was cut off or has vanished, so hosts will check all its copies");
+  doubt_everything();
+  holes_heeded_ = found;
 }
 
 void BodyPool::grow_to(uint32_t slots) {

@@ -31,9 +31,10 @@ class Body {
   // Not while one begins.
   [[nodiscard]] layout::Tenancy tenancy() const { return {slot_, 0, salt_, former_salt_}; }
 
+  // Reads every page, and forgets the damaged ones.
+  void verify();
   // Each returns the version of the intact page at `offset`, or zero, and forgets a damaged page.
   wire::Version read(uint32_t offset, wire::SealedPage& page);
-  wire::Version verify(uint32_t offset);
   // Skips the checksum of a page that this process has already seen intact under the same label.
   wire::Version version(uint32_t offset);
 
@@ -139,6 +140,11 @@ class BodyPool {
 
   [[nodiscard]] uint64_t damaged_pages() const { return damaged_pages_; }
 
+  // Any page may be damaged. So hosts audit every copy, and no page passes for having been intact before.
+  void doubt_everything();
+  // Does that if the medium has found holes since the last call.
+  void heed_holes();
+
   LossLog losses;
 
  private:
@@ -149,6 +155,9 @@ class BodyPool {
   Mapping known_;  // By slot.
   std::atomic<uint64_t> damaged_pages_ = 0;
   std::array<std::mutex, 509> page_locks_;  // A prime, so that no stride of pages shares one.
+
+  std::mutex heeding_;
+  std::atomic<uint64_t> holes_heeded_ = medium_.holes_found();
 
   std::mutex slots_mutex_;  // Taken last.
   FreeSlots free_;

@@ -92,8 +92,7 @@ void Catalog::add_records(uint32_t end) {
       tables_.write(view_.copy(index), kZeros, 0);
   }
   tables_.set_records(end);
-  for (layout::Header* header : {&view_.front().spare_header, &view_.front().header})
-    tables_.write(header->records, end);
+  tables_.write_in_headers(&layout::Header::records, end);
   free_copy_slots_.grow_to(end);
 }
 
@@ -130,6 +129,13 @@ std::optional<CopyKey> Catalog::next_after(const CopyKey& key) const {
   }
   const auto first = std::ranges::find_if(owners_, [](auto& owner) { return !owner.second.copies.empty(); });
   return CopyKey{first->first, first->second.copies.begin()->first};
+}
+
+std::shared_ptr<Body> Catalog::body_from(uint32_t slot) const {
+  for (auto next = bodies_.lower_bound(slot); next != bodies_.end(); ++next) {
+    if (auto body = next->second.lock()) return body;
+  }
+  return nullptr;
 }
 
 bool Catalog::put_owner(const layout::OwnerRecord& record) {
@@ -205,14 +211,14 @@ void Catalog::move_record_down(const CopyKey& key) {
 void Catalog::attach(Copy& copy, std::shared_ptr<Body> body, bool read_only) {
   detach(copy);
   if (body && body->copies != 0) body->note_shared();
-  if (body) ++body->copies;
+  if (body && body->copies++ == 0) bodies_[body->slot()] = body;
   if (!read_only || body->read_only_copies++ == 0) ++room_taken_;
   copy.body = std::move(body);
   copy.read_only = read_only;
 }
 
 void Catalog::detach(Copy& copy) {
-  if (copy.body) --copy.body->copies;
+  if (copy.body && --copy.body->copies == 0) bodies_.erase(copy.body->slot());
   if (!copy.read_only || --copy.body->read_only_copies == 0) --room_taken_;
   copy.body = nullptr;
 }

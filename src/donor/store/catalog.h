@@ -48,8 +48,8 @@ class Catalog {
   [[nodiscard]] uint32_t copy_count() const { return free_copy_slots_.used(); }
   // One slot for each copy, but only one for all of a body's read-only copies.
   [[nodiscard]] uint32_t room_taken() const { return room_taken_; }
-  // The first copy after `key`, going round.
-  [[nodiscard]] std::optional<CopyKey> next_after(const CopyKey& key) const;
+  // The first that a copy has, in that slot or a later one. Null if there is none.
+  [[nodiscard]] std::shared_ptr<Body> body_from(uint32_t slot) const;
 
   // False if the table of owners is full.
   [[nodiscard]] bool put_owner(const layout::OwnerRecord& record);
@@ -74,6 +74,8 @@ class Catalog {
   void load_owners();
   void load_copies(BodyPool& pool);
   Copy& enter(Owner& owner, wire::CopyId id, Copy copy);
+  // The first copy after `key`, going round.
+  [[nodiscard]] std::optional<CopyKey> next_after(const CopyKey& key) const;
   void drop_copies_beyond_room();
   void add_records(uint32_t end);
   void attach(Copy& copy, std::shared_ptr<Body> body, bool read_only);
@@ -85,6 +87,7 @@ class Catalog {
   layout::View view_;
   Tables& tables_;
   std::map<CallerId, Owner> owners_;
+  absl::btree_map<uint32_t, std::weak_ptr<Body>> bodies_;  // By slot. One that was being copied may linger.
   std::vector<uint32_t> free_owner_slots_;
   FreeSlots free_copy_slots_;
   uint32_t slots_ = view_.slots();

@@ -18,7 +18,7 @@ inline constexpr auto kMagic = std::to_array({'f', 'a', 'r', 'f', 'e', 'n', 'c',
 inline constexpr uint64_t kFormatVersion = 3;
 inline constexpr uint64_t kDraining = 0x676e696e69617264;  // "draining"
 
-// Every format version starts with the first four fields. The others change one by one.
+// Every format version starts with the first four fields. The others change in one header after the other.
 struct Header {
   std::array<char, 8> magic{};
   uint64_t format_version = 0;
@@ -28,7 +28,8 @@ struct Header {
   // An operator's size, in extents, in the low half. It holds while the configured one is the high half.
   uint64_t resized = 0;
   uint64_t records = 0;  // So many may be in use, or one for each slot if that is more.
-  std::array<uint64_t, 25> spare{};
+  std::array<uint64_t, 24> spare{};
+  uint64_t whole_check = 0;  // Of all the rest. 0.6.0 neither reads it nor keeps it up to date.
 };
 
 // The donor that last opened the store.
@@ -130,6 +131,7 @@ constexpr size_t offset_of_body(uint32_t slot) {
 
 // The check word that a record should have. Never zero.
 uint64_t check_of(const Header& header);
+uint64_t whole_check_of(const Header& header);
 uint64_t check_of(const Claim& claim);
 uint64_t check_of(const OwnerRecord& record);
 uint64_t check_of(const CopyRecord& record, size_t tenancy);
@@ -142,13 +144,8 @@ inline bool is_intact(const CopyRecord& record) {
   return record.check != 0 && record.check == check_of(record, record.check % 2);
 }
 
-// The first of the two that is. They lie in the same places in every format version.
-inline std::optional<Header> intact_header(const Front& front) {
-  for (const Header* header : {&front.header, &front.spare_header}) {
-    if (header->magic == kMagic && is_intact(*header)) return *header;
-  }
-  return std::nullopt;
-}
+// What the two say, less any damage. They lie in the same places in every format version.
+std::optional<Header> intact_header(const Front& front);
 
 // The rest are never read.
 inline uint32_t records_in_use(const Header& header, uint32_t slots) {

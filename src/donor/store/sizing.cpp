@@ -88,7 +88,7 @@ void Store::move_body_down(const CopyKey& key, uint32_t end) {
     const std::lock_guard lock(catalog_mutex_);
     ++old_body->copies;
   }
-  body->fill_from(*old_body);
+  copy_body(*old_body, *body);
   const std::lock_guard lock(catalog_mutex_);
   --old_body->copies;
   const auto* copy = catalog_.find(key);

@@ -15,13 +15,15 @@ using wire::Status;
 namespace {
 
 // In turn, so that one is intact at every moment.
-void write_headers(layout::Front& front, const layout::Header& header) {
+void write_headers(layout::Front& front, layout::Header header) {
+  header.check = layout::check_of(header);
   for (layout::Header* place : {&front.spare_header, &front.header}) {
     place->draining = header.draining;
     place->resized = header.resized;
     place->records = header.records;
     place->spare = header.spare;
-    layout::write_record(*place, header, layout::check_of(header));
+    layout::write_record(*place, header, header.check);
+    layout::store_in_order(place->whole_check, layout::whole_check_of(header));
   }
 }
 
@@ -96,7 +98,7 @@ void Store::set_draining(bool draining) {
 
 void Store::write_in_headers(uint64_t layout::Header::* word, uint64_t value) {
   const std::lock_guard no_mending(catalog_mutex_);
-  for (layout::Header* header : {&front_.spare_header, &front_.header}) tables_.write(header->*word, value);
+  tables_.write_in_headers(word, value);
 }
 
 Status Store::revise_owner(const CallerId& id,
@@ -361,7 +363,7 @@ bool Store::give_own_body(const CopyKey& key, const std::shared_ptr<Body>& old_b
   }
   const auto body = pool_.allocate(key.owner, binding_of(key).ticket);
   if (!body) std::this_thread::yield();
-  if (body && old_body) body->fill_from(*old_body);
+  if (body && old_body) copy_body(*old_body, *body);
   const std::lock_guard lock(catalog_mutex_);
   if (old_body) --old_body->copies;
   if (body && is_bound_to_old() && part(key, capacity_extents()) == Status::ok) catalog_.set_body(key, body);
@@ -391,15 +393,24 @@ std::array<wire::Version, kExtentPages> Store::versions(const CopyKey& key) cons
   return versions;
 }
 
+// A copy that moves behind the scrub would otherwise miss its turn.
+void Store::copy_body(Body& from, Body& to) {
+  if (const uint32_t next = next_to_scrub_; to.slot() < next && next <= from.slot()) from.verify();
+  to.fill_from(from);
+}
+
+// It goes by slots, so a round takes no more turns than there are of those, however copies come and go.
 void Store::scrub_next() {
+  std::shared_ptr<Body> body;
   {
     const std::shared_lock lock(catalog_mutex_);
-    scrubbed_ = catalog_.next_after(scrubbed_).value_or(CopyKey{});
-    if (tables_.mend_next())
-      pool_.losses.note_everything();  // Whatever changed them may have changed pages too.
+    body = catalog_.body_from(next_to_scrub_);
+    if (!body) body = catalog_.body_from(0);
+    if (tables_.mend_next()) pool_.doubt_everything();  // Whatever changed them may have changed pages too.
   }
-  if (const auto body = binding_of(scrubbed_).body) {
-    for (uint32_t offset = 0; offset < kExtentPages; ++offset) body->verify(offset);
+  if (body) {
+    body->verify();
+    next_to_scrub_ = body->slot() + 1;
   }
   if (const uint64_t now = pool_.losses.count(); std::exchange(losses_when_mended_, now) != now)
     mend_tables();
@@ -418,7 +429,7 @@ void Store::prepare_to_close() {
 
 void Store::mend_tables() {
   const std::shared_lock lock(catalog_mutex_);
-  if (tables_.mend_all()) pool_.losses.note_everything();
+  if (tables_.mend_all()) pool_.doubt_everything();
 }
 
 }  // namespace farfence::donor

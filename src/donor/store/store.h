@@ -36,7 +36,11 @@ class Store {
   static std::unique_ptr<Store> open(Medium& medium, const Options& options);
 
   [[nodiscard]] uint64_t identity() const { return identity_; }
-  [[nodiscard]] uint64_t generation(const CallerId& owner) const { return pool_.losses.generation(owner); }
+  // Every reply bears it, so none is made between finding a hole and telling of that.
+  [[nodiscard]] uint64_t generation(const CallerId& owner) const {
+    pool_.heed_holes();
+    return pool_.losses.generation(owner);
+  }
   [[nodiscard]] wire::Losses losses(const CallerId& owner) const { return pool_.losses.losses(owner); }
   [[nodiscard]] uint64_t damaged_pages() const { return pool_.damaged_pages(); }
   // What it is to lend: as configured, or as an operator has since said.
@@ -143,6 +147,7 @@ class Store {
   wire::Status write_run(const CopyKey& key, std::span<const wire::PageItem> items,
                          std::span<const wire::SealedPage> pages);
   void mend_tables();
+  void copy_body(Body& from, Body& to);
   bool give_own_body(const CopyKey& key, const std::shared_ptr<Body>& old_body);
   void take_over_body(const CopyKey& key, Body& body);
   void write_in_headers(uint64_t layout::Header::* word, uint64_t value);
@@ -159,7 +164,7 @@ class Store {
   std::atomic<bool> out_of_memory_ = false;
   std::atomic<bool> draining_;
   std::atomic<bool> stranded_ = false;
-  BodyPool pool_;
+  mutable BodyPool pool_;
 
   // Lock order: granting_, Body::writers or Body::parting, catalog_mutex_, a page's lock.
   std::mutex granting_;
@@ -167,7 +172,7 @@ class Store {
   Tables tables_;  // Locked with the catalog. Mending them takes only a reader's lock.
   Catalog catalog_;
   std::vector<CopyKey> to_move_;  // For tend_memory: they lay beyond the end that it was to have.
-  CopyKey scrubbed_;
+  std::atomic<uint32_t> next_to_scrub_ = 0;
   uint64_t losses_when_mended_ = 0;  // When all tables were last checked.
 };
 

@@ -433,6 +433,67 @@ TEST_F(StoreTest, TheScrubFindsDamageThatNobodyReads) {
   EXPECT_EQ(rig.store->damaged_pages(), 2);
 }
 
+TEST_F(StoreTest, TheScrubGoesRoundWhileNewCopiesKeepComing) {
+  rig.grant(1);
+  rig.write(1, 0, 1);
+  rig.store->scrub_next();
+  view.body(0).pages[0][0] ^= std::byte{1};
+  for (CopyId copy = 100; copy < 100 + kCapacity; ++copy) {
+    rig.grant(copy);
+    rig.write(copy, 0, copy);
+    rig.store->free({kHost, copy - 1});
+    rig.store->scrub_next();
+  }
+  EXPECT_EQ(rig.store->damaged_pages(), 1);
+}
+
+TEST_F(SharedRoom, HasOneTurnOfTheScrub) {
+  rig.grant(99);
+  rig.write(99, 0, 1);
+  view.body(0).pages[0][0] ^= std::byte{1};
+  for (int turn = 0; turn < 2; ++turn) rig.store->scrub_next();
+  EXPECT_EQ(rig.store->damaged_pages(), 1);
+}
+
+TEST_F(StoreTest, ACopyThatMovesBehindTheScrubIsCheckedOnItsWay) {
+  for (CopyId copy = 1; copy <= 2; ++copy) {
+    rig.grant(copy);
+    rig.write(copy, 0, copy);
+  }
+  rig.store->scrub_next();
+  rig.store->free({kHost, 1});
+  view.body(1).pages[0][0] ^= std::byte{1};
+  rig.grant(3, 2);
+  rig.write(2, 1, 3);
+  EXPECT_EQ(rig.store->damaged_pages(), 1);
+}
+
+TEST_F(SharedRoom, OutlastsDamageToAnyWordOfEitherHeader) {
+  ASSERT_TRUE(rig.store->resize(4));
+  rig.store->set_draining(true);
+  for (layout::Header* header : {&view.front().header, &view.front().spare_header}) {
+    for (size_t at = 0; at < sizeof *header; at += sizeof(uint64_t)) {
+      layout::bytes_of(*header)[at] ^= std::byte{0x21};
+      rig.restart();
+      ASSERT_EQ(std::tuple(rig.store->count_copies(kHost), rig.store->size_extents(), rig.store->draining()),
+                std::tuple(kRelatives, 4, true))
+          << at;
+    }
+  }
+}
+
+TEST_F(SharedRoom, OutlastsDamageToEitherHeaderOfAnEarlierRelease) {
+  ASSERT_TRUE(rig.store->resize(4));
+  rig.store->set_draining(true);
+  for (layout::Header* header : {&view.front().header, &view.front().spare_header}) {
+    view.front().header.whole_check = view.front().spare_header.whole_check = 0;
+    header->draining = header->resized = header->records = 0;
+    rig.restart();
+    ASSERT_EQ(std::tuple(rig.store->count_copies(kHost), rig.store->size_extents(), rig.store->draining()),
+              std::tuple(kRelatives, 4, true));
+  }
+}
+
 TEST_F(StoreTest, OnlyTheLossOfBothHeadersEmptiesIt) {
   rig.grant(1);
   layout::Header& header = view.front().header;
@@ -581,6 +642,43 @@ TEST_F(TmpfsTest, TruncationUnderARunningDonorOnlyLosesPages) {
     return rig.read(1, 0) == 0 && rig.store->damaged_pages() == 1 && rig.write(1, 0, 2) == Status::ok;
   };
   EXPECT_EXIT(_exit(outlives_it() ? 0 : 1), testing::ExitedWithCode(0), "");
+}
+
+TEST_F(TmpfsTest, AWriteThatMeetsACutChangesTheGenerationAndLeavesAStoreThatOpens) {
+  {
+    const auto medium = open();
+    const Rig rig(*medium);
+    rig.grant(1);
+    const auto tells = [&] {
+      medium->survive_bus_errors();
+      const uint64_t generation = rig.store->generation(kHost);
+      std::filesystem::resize_file(directory / "store", 0);
+      rig.write(1, 0, 1);
+      return rig.store->generation(kHost) != generation;
+    };
+    EXPECT_EXIT(_exit(tells() ? 0 : 1), testing::ExitedWithCode(0), "");
+  }
+  EXPECT_TRUE(TmpfsMedium::open(directory / "store", {}));
+}
+
+TEST_F(TmpfsTest, ACutThatSparesTheLabelsChangesTheGenerationAndFailsTheNextCheck) {
+  const auto medium = open();
+  const Rig rig(*medium);
+  rig.grant(1);
+  for (uint16_t offset = 0; offset < 3; ++offset) rig.write(1, offset, 1);
+  const uint64_t generation = rig.store->generation(kHost);
+  std::filesystem::resize_file(directory / "store",
+                               layout::offset_of_body(0) + sizeof(layout::Body::labels) + kPageBytes);
+  for (int idle = 0; idle < 2;) idle = medium->map_next() ? 0 : idle + 1;
+  EXPECT_NE(rig.store->generation(kHost), generation);
+  const std::array<Version, kExtentPages> wanted{1, 1, 1};
+  EXPECT_EQ(rig.store->lacking({kHost, 1}, wanted), PageSet(0b110));
+}
+
+TEST_F(TmpfsTest, ADonorThatWasKilledWhileItGrewKeepsTheMemoryThatItHad) {
+  Rig(*open()).grant(1);
+  std::filesystem::resize_file(directory / "store", layout::bytes_for(kCapacity + 4));
+  EXPECT_EQ(open()->bytes().size(), layout::bytes_for(kCapacity));
 }
 
 // The kernel's signal is simulated.

@@ -34,6 +34,14 @@ void Tables::set_records(uint32_t records) {
   if (pages_ < before) std::memset(&twins_.bytes()[pages_ * kPageBytes], 0, (before - pages_) * kPageBytes);
 }
 
+void Tables::write_in_headers(uint64_t layout::Header::* word, uint64_t value) {
+  auto& front = *reinterpret_cast<layout::Front*>(start_);
+  for (layout::Header* header : {&front.spare_header, &front.header}) {
+    write(header->*word, value);
+    write(header->whole_check, layout::whole_check_of(twin_of(*header)));
+  }
+}
+
 std::byte* Tables::twin_at(const std::byte* place) const {
   const size_t offset = place - start_;
   const size_t groups_before = (offset - std::min(offset, sizeof(layout::Front))) / sizeof(layout::Group);

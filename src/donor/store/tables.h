@@ -26,6 +26,8 @@ class Tables {
     layout::store_in_order(word, value);
     twin_of(word) = value;
   }
+  // In turn, so that one is whole at every moment.
+  void write_in_headers(uint64_t layout::Header::* word, uint64_t value);
 
   // As it was last written.
   [[nodiscard]] const layout::CopyRecord& read(layout::CopyRecord& place) { return twin_of(place); }

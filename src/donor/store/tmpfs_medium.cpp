@@ -44,13 +44,19 @@ struct sysinfo machine() {
   return info;
 }
 
+// Of a file with holes. Unused slots that have their memory are the room for repair.
+size_t length_to_keep(const Fd& file) {
+  const auto in_use = static_cast<off_t>(length_in_use(file));
+  return layout::bytes_for(layout::slots_in(std::max(in_use, lseek(file.get(), in_use, SEEK_HOLE))));
+}
+
 // For the signal handler.
 int guarded_file = -1;
-const TmpfsMedium* guarded_medium = nullptr;
+TmpfsMedium* guarded_medium = nullptr;
 
 // On tmpfs even reading a hole takes room. Without any, the instruction would fault for ever.
-bool find_room_for_page(off_t start) {
-  if (fallocate(guarded_file, 0, start, kPageBytes) == 0 || errno != ENOSPC) return true;
+bool find_room_for(size_t byte) {
+  if (fallocate(guarded_file, 0, static_cast<off_t>(byte), 1) == 0 || errno != ENOSPC) return true;
   constexpr std::string_view kLastWords =
       "farfence: part of the store was cut off, and its tmpfs has no room for it now; make room there, and "
       "start the donor again\n";
@@ -68,7 +74,9 @@ bool mend(const siginfo_t& error) {
   const auto page = static_cast<off_t>(round_down(offset, kPageBytes));
   if (poisoned && fallocate(guarded_file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, page, kPageBytes) != 0)
     return false;
-  return find_room_for_page(page);
+  guarded_medium->note_holes();
+  // The end comes first, since a store without its headers is known only by its length.
+  return find_room_for(bytes.size() - 1) && find_room_for(offset);
 }
 
 // Returning runs the faulting instruction again.
@@ -113,7 +121,7 @@ Result<std::unique_ptr<TmpfsMedium>> TmpfsMedium::open(const std::filesystem::pa
   std::unique_ptr<TmpfsMedium> medium(new TmpfsMedium(std::move(*file), options));
   FARFENCE_TRY(medium->map());
   if (!options.unbacked && medium->has_holes()) {  // It is new, or a sparse copy, or was growing.
-    medium->length_ = length_in_use(medium->file_);
+    medium->length_ = length_to_keep(medium->file_);
     if (!medium->set_length(medium->length_) || (medium->has_holes() && !medium->take(0, medium->length_))) {
       return fail(
           "it needs {} for what it holds, and there is no room for that; make some, or remove the file",
@@ -155,8 +163,18 @@ bool TmpfsMedium::set_length(size_t length) const {
   return ftruncate(file_.get(), static_cast<off_t>(length)) == 0;
 }
 
-bool TmpfsMedium::has_holes() const {
-  return static_cast<size_t>(stat_of(file_).st_blocks * S_BLKSIZE) < length_;
+size_t TmpfsMedium::bytes_held() const {
+  const struct stat status = stat_of(file_);
+  // A huge page may reach past the end.
+  return std::min<size_t>(std::min(status.st_blocks * S_BLKSIZE, status.st_size), length_);
+}
+
+// Holes that are made while others are being filled can go unseen. So the end of the filling counts too.
+void TmpfsMedium::look_for_holes() {
+  const size_t missing = length_ - bytes_held();
+  const size_t before = std::exchange(missing_bytes_, missing);
+  if (missing > before || (missing == 0 && before != 0)) note_holes();
+  if (missing != 0) std::ignore = set_length(length_);
 }
 
 // Many donors may have seen the same free memory.
@@ -197,13 +215,14 @@ void TmpfsMedium::shrink_to(size_t length) {
 
 bool TmpfsMedium::map_next() {
   if (options_.unbacked) return false;
+  look_for_holes();
   if (mapped_ == length_) {
-    if (overflowed_.empty() && has_holes() && set_length(length_)) mapped_ = 0;
+    if (overflowed_.empty() && missing_bytes_ != 0) mapped_ = 0;
     return false;
   }
   if (mapped_ == 0) small_bytes_ = 0;
   const size_t first = std::exchange(mapped_, std::min<size_t>(mapped_ + kLargestStep, length_));
-  if (has_holes()) {
+  if (missing_bytes_ != 0) {
     std::ignore = take(first, mapped_);
     return true;
   }
@@ -243,7 +262,7 @@ bool TmpfsMedium::take_small_pages(size_t first, size_t end) {
     const FreeMemory free = free_memory_within(options_.bounds);
     const size_t step = std::min(end - first, free.in_cgroup ? kStepInCgroup : kHugePageBytes);
     if (free.bytes == 0 ||
-        fallocate(file_.get(), 0, static_cast<off_t>(first), static_cast<off_t>(step)) != 0)
+        fallocate(file_.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(first), static_cast<off_t>(step)) != 0)
       return false;
     std::ignore = back_memory({start_ + first, step});  // It fails at a poisoned page, which can wait.
     first += step;
@@ -251,7 +270,7 @@ bool TmpfsMedium::take_small_pages(size_t first, size_t end) {
   return true;
 }
 
-void TmpfsMedium::survive_bus_errors() const {
+void TmpfsMedium::survive_bus_errors() {
   guarded_file = file_.get();
   guarded_medium = this;
   struct sigaction action{};

@@ -49,7 +49,9 @@ class TmpfsMedium : public Medium {
 
   // Lets this process outlive a truncation of the file, or a page that the hardware has poisoned. Either then
   // only loses pages. Takes over SIGBUS, so it is for one medium at a time.
-  void survive_bus_errors() const;
+  void survive_bus_errors();
+  [[nodiscard]] uint64_t holes_found() const override { return holes_found_; }
+  void note_holes() { ++holes_found_; }  // Safe in a signal handler.
 
   // Otherwise the next start would not find its contents.
   [[nodiscard]] bool is_at(const std::filesystem::path& path) const;
@@ -76,7 +78,9 @@ class TmpfsMedium : public Medium {
 
   Result<> map();
   [[nodiscard]] bool set_length(size_t length) const;
-  [[nodiscard]] bool has_holes() const;
+  [[nodiscard]] size_t bytes_held() const;
+  [[nodiscard]] bool has_holes() const { return bytes_held() < length_; }
+  void look_for_holes();
   [[nodiscard]] bool take(size_t first, size_t end);
   [[nodiscard]] bool take_small_pages(size_t first, size_t end);
   [[nodiscard]] bool collapse(size_t first, size_t end) const;
@@ -90,6 +94,8 @@ class TmpfsMedium : public Medium {
   Mapping addresses_;
   std::byte* const start_;  // In those, aligned to a huge page.
   size_t mapped_ = 0;
+  size_t missing_bytes_ = 0;  // At the last look for holes.
+  std::atomic<uint64_t> holes_found_ = 0;
   std::atomic<size_t> small_bytes_ = 0;
 
   Fd overflow_;  // Has each such piece where the file should.
