@@ -87,7 +87,6 @@ auto about_store(const DonorOptions& options) {
 
 Result<> open_and_serve(const DonorOptions& options, TmpfsMedium& medium, int signal_fd,
                         const std::function<void(Address)>& on_ready) {
-  medium.survive_bus_errors();
   const auto store = Store::open(medium, {extents_of(options), random_value<uint64_t>() | 1,
                                           random_value<uint64_t>() / 2 + 1, medium_options(options).claim});
   // Hosts would take a donor with nothing to lend for a tiny one.
@@ -119,8 +118,10 @@ Result<> run_donor(const DonorOptions& options, const std::function<void(Address
   const auto medium =
       TmpfsMedium::open(options.store_path, medium_options(options)).map_error(about_store(options));
   FARFENCE_TRY(medium);
-  // It goes round again after a deleted store has been written back.
+  (*medium)->survive_bus_errors();
+  // It goes round again after the store has been copied to its path.
   while (!signals->readable()) FARFENCE_TRY(open_and_serve(options, **medium, signals->get(), on_ready));
+  leave_store_at_its_path(**medium);
   return {};
 }
 

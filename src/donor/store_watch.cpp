@@ -14,39 +14,39 @@ StoreWatch::StoreWatch(std::filesystem::path path, TmpfsMedium& medium, Store& s
   thread_ = std::jthread([this, signal_fd](const std::stop_token& stop) {
     constexpr Duration kBetweenLooks = 250ms;
     begin_thread("donor-watch");
-    while (!stop.stop_requested() && !must_move() && !medium_.make_room_for_overflow() &&
+    while (!stop.stop_requested() && !has_successor() &&
            net::wait_readable({signal_fd}, clock_now() + kBetweenLooks) == 0) {
     }
     eventfd_write(halt_.get(), 1);
   });
 }
 
-bool StoreWatch::must_move() {
-  if (successor_) return true;
-  if (!medium_.is_at(path_) && medium_.link_at(path_))
-    spdlog::warn("the store {} was renamed while in use; it has that name again", path_.string());
-  if (!medium_.is_at(path_)) {
-    auto successor = medium_.make_successor(path_);
-    if (!successor) {
-      if (std::exchange(gave_up_, true)) return false;
-      spdlog::error("the store {} has left its path, and cannot be written back: {}; draining this donor",
-                    path_.string(), successor.error());
-      store_.set_stranded(true);
-      return false;
-    }
-    spdlog::warn("the store {} was deleted, replaced or unmounted while in use; writing it back",
-                 path_.string());
-    successor_ = std::move(*successor);
+bool StoreWatch::has_successor() {
+  Result<> findable = medium_.keep_names(store_.identity());
+  if (!findable)
+    findable = medium_.make_successor(store_.identity()).map([&](Fd made) { successor_ = std::move(made); });
+  if (successor_) spdlog::warn("the store {} has left its path; copying it there", path_.string());
+  if (!std::exchange(stranded_, !findable) && stranded_) {
+    spdlog::error("the store {} has left its path, and cannot be put back: {}; draining this donor",
+                  path_.string(), findable.error());
   }
-  gave_up_ = false;
-  store_.set_stranded(false);
+  store_.set_stranded(stranded_);
   return static_cast<bool>(successor_);
 }
 
 Result<> StoreWatch::save() {
   thread_ = {};
   store_.prepare_to_close();
-  return must_move() ? medium_.move_to(std::move(successor_)) : medium_.take_in_overflow();
+  if (successor_) return medium_.change_to(std::move(successor_), store_.identity());
+  return {};
+}
+
+void leave_store_at_its_path(TmpfsMedium& medium) {
+  const uint64_t identity = layout::View(medium).front().header.identity;
+  while (!medium.keep_names(identity)) {
+    if (const Result<> left = medium.leave_at_path(identity); !left)
+      return spdlog::error("the next start will not find this donor's store: {}", left.error());
+  }
 }
 
 }  // namespace farfence::donor

@@ -7,8 +7,9 @@
 
 namespace farfence::donor {
 
-// Says when the donor must stop serving: at a signal, or to save a store whose path no longer leads to it,
-// or the rest of one. Hosts count on such a store's copies, but they would not outlast the daemon.
+// Keeps a store at its path, since hosts count on copies that would otherwise not outlast the daemon. If it
+// cannot, the donor drains. Says when the donor must stop serving: at a signal, or for the store to be
+// copied.
 class StoreWatch {
  public:
   StoreWatch(std::filesystem::path path, TmpfsMedium& medium, Store& store, int signal_fd);
@@ -19,15 +20,18 @@ class StoreWatch {
   Result<> save();
 
  private:
-  bool must_move();
+  bool has_successor();
 
   const std::filesystem::path path_;
   TmpfsMedium& medium_;
   Store& store_;
   Fd halt_;
   Fd successor_;
-  bool gave_up_ = false;
+  bool stranded_ = false;
   std::jthread thread_;
 };
+
+// The donor's last step. It needs no room for a copy, since the file that it empties would be lost anyway.
+void leave_store_at_its_path(TmpfsMedium& medium);
 
 }  // namespace farfence::donor

@@ -19,6 +19,10 @@ NO_BODY = 0xffffffff
 Record = collections.namedtuple("Record", "copy ticket body salt")
 
 
+def second_name(path):
+    return path.with_name(f".{path.name}.link")
+
+
 def whole_records(file):
     for group in range(COPY_RECORDS, os.fstat(file.fileno()).st_size, GROUP_BYTES):
         table = os.pread(file.fileno(), RECORDS_BYTES, group).ljust(RECORDS_BYTES, b"\0")

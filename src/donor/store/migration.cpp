@@ -1,8 +1,6 @@
 #include "donor/store/migration.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
 #include <xxhash.h>
 
 #include <map>
@@ -269,12 +267,11 @@ Result<Fd> migrate(const std::filesystem::path& path, Fd file) {
   spdlog::info("migrating {} of pages from store format {} to {}",
                format_size(plan.moves.size() * kExtentBytes),
                header->format_version % earlier::kBeingMigrated, layout::kFormatVersion);
-  Fd draft(open(draft_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW | (is_first_try ? O_EXCL : 0),
-                0600));
-  if (!draft || flock(draft.get(), LOCK_EX | LOCK_NB) != 0 ||
-      ftruncate(draft.get(), static_cast<off_t>(layout::bytes_for(plan.copies.size()))) != 0) {
+  auto opened = open_locked(draft_path, Strangers::moved_aside);
+  FARFENCE_TRY(opened);
+  Fd draft = std::move(*opened);
+  if (ftruncate(draft.get(), static_cast<off_t>(layout::bytes_for(plan.copies.size()))) != 0)
     return fail_errno("cannot make {}", draft_path.string());
-  }
   free_unused_bodies(file, plan);
   FARFENCE_TRY(write_tables(draft, plan, *header));
   if (is_first_try) FARFENCE_TRY(mark_as_being_migrated(file, *header));

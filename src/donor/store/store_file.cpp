@@ -9,6 +9,7 @@
 
 #include "base/directories.h"
 #include "crypto/key_agreement.h"
+#include "donor/store/file_names.h"
 #include "donor/store/migration.h"
 #include "net/address.h"
 
@@ -79,30 +80,46 @@ size_t length_in_use(const Fd& file) {
   return layout::bytes_for(end);
 }
 
-Result<> check_place(const std::filesystem::path& path) {
-  const std::filesystem::path directory = path.has_parent_path() ? path.parent_path() : ".";
-  FARFENCE_TRY(require_tmpfs(directory));
-  struct stat status{};
-  if (lstat(path.c_str(), &status) != 0) {
-    if (errno != ENOENT) return fail_errno("cannot reach {}", path.string());
-    FARFENCE_TRY(writable_directory_for(directory));
-    return {};
+Result<Fd> find_store(const std::filesystem::path& path, Strangers strangers) {
+  FARFENCE_TRY(require_tmpfs(directory_of(path)));
+  const Fd found(::open(path.c_str(), O_PATH | O_CLOEXEC | O_NOFOLLOW));
+  if (!found && errno != ENOENT) return fail_errno("cannot reach {}", path.string());
+  if (!found || (strangers == Strangers::moved_aside && stat_of(found).st_uid != geteuid())) {
+    FARFENCE_TRY(writable_directory_for(directory_of(path)));
+    return Fd();
   }
+  const struct stat status = stat_of(found);
   if (!S_ISREG(status.st_mode)) return fail("{} is not a regular file; choose another path", path.string());
-  const Fd file(::open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
+  Fd file(::open(path_of(found).c_str(), O_RDWR | O_CLOEXEC | O_NONBLOCK));
   if (!file) return fail_errno("cannot open {}", path.string());
-  if (status.st_size == 0 || is_a_store(file)) return {};
-  return fail("{} is not a donor's store, and is left as it is; choose another path, or remove the file",
-              path.string());
+  if (status.st_size != 0 && !is_a_store(file)) {
+    return fail("{} is not a donor's store, and is left as it is; choose another path, or remove the file",
+                path.string());
+  }
+  // A change of its owner or mode would not shut out somebody who has it open.
+  if (status.st_uid != geteuid() || (status.st_mode & (S_IWGRP | S_IWOTH)) != 0) {
+    return fail(
+        "another user can write {}, whose owner is {} and mode {:03o}; remove the file, or if you trust it, "
+        "replace it with a copy that only user {} can open",
+        path.string(), status.st_uid, status.st_mode & ACCESSPERMS, geteuid());
+  }
+  return file;
 }
 
-Result<Fd> open_locked(const std::filesystem::path& path) {
-  FARFENCE_TRY(check_place(path));
-  Fd file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
-  if (!file) return fail_errno("cannot open it");
-  if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) return fail("another donor is using it");
-  if (fchmod(file.get(), 0600) != 0) return fail_errno("cannot make it private");
+Result<Fd> open_locked(const std::filesystem::path& path, Strangers strangers) {
+  auto file = find_store(path, strangers);
+  if (file && !*file) {
+    FARFENCE_TRY(make_nameless_for(path).and_then([&](const Fd& made) { return put_at(made, path); }));
+    file = find_store(path, strangers);  // By its name, for tools that list open files.
+  }
+  FARFENCE_TRY(file);
+  if (fchmod(file->get(), 0600) != 0) return fail_errno("cannot make it private");
+  if (flock(file->get(), LOCK_EX | LOCK_NB) != 0) return fail("another donor is using it");
   return file;
+}
+
+std::filesystem::path second_name_of(const std::filesystem::path& path) {
+  return directory_of(path) / fmt::format(".{}.link", path.filename().string());
 }
 
 layout::Claim claim_of(const Key& cluster_key, Address address, std::string_view name) {
@@ -119,6 +136,12 @@ Result<> check_claim(const Fd& file, const layout::Claim& own) {
       "choose another path, or remove the file. If that was this donor, change its key and its address one "
       "at a time",
       claim->name.view());
+}
+
+bool is_store_of_fleet(const std::filesystem::path& path, const layout::Claim& own) {
+  const Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
+  const auto claim = file && S_ISREG(stat_of(file).st_mode) ? claim_on(file) : std::nullopt;
+  return claim && claim->fleet == own.fleet;
 }
 
 bool is_store_of(const Fd& file, Address address) {

@@ -30,15 +30,23 @@ std::unique_ptr<layout::Front> read_front(const Fd& file);
 // The length that it needs for its records, and for the bodies that they name.
 size_t length_in_use(const Fd& file);
 
-// Whether a store may be opened there: on tmpfs, and in place of no other kind of file. Changes nothing.
-Result<> check_place(const std::filesystem::path& path);
+// What becomes of something that another user has put at a store's path.
+enum class Strangers { refused, moved_aside };
+
+// The store at `path`, or no descriptor if one would be made there. It must be on tmpfs, be this user's
+// alone, and be no other kind of file. Changes nothing.
+Result<Fd> find_store(const std::filesystem::path& path, Strangers strangers);
 // Creates it if it is missing, and locks it against other donors.
-Result<Fd> open_locked(const std::filesystem::path& path);
+Result<Fd> open_locked(const std::filesystem::path& path, Strangers strangers = Strangers::refused);
+// A store has this name too while it is in use, so that deleting the first leaves a file to link again.
+std::filesystem::path second_name_of(const std::filesystem::path& path);
 
 layout::Claim claim_of(const Key& cluster_key, Address address, std::string_view name);
 // A store moves within its fleet, and stays with a donor whose fleet gets a new key. Otherwise it is
 // another's.
 Result<> check_claim(const Fd& file, const layout::Claim& own);
+// Whether a donor with the same cluster key has used it, whoever owns it.
+bool is_store_of_fleet(const std::filesystem::path& path, const layout::Claim& own);
 // Whether it is a store, and no donor at another address has opened it last.
 bool is_store_of(const Fd& file, Address address);
 

@@ -1,6 +1,5 @@
 #include "donor/store/tmpfs_medium.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <sched.h>
@@ -10,10 +9,12 @@
 #include <sys/sysinfo.h>
 
 #include <csignal>
+#include <functional>
 #include <thread>
 
 #include "base/time.h"
 #include "base/units.h"
+#include "donor/store/file_names.h"
 #include "donor/store/migration.h"
 #include "donor/store/store_file.h"
 
@@ -29,14 +30,30 @@ constexpr Duration kWaitForRoom = 100ms;
 constexpr size_t round_down(size_t bytes, size_t unit) { return bytes / unit * unit; }
 constexpr size_t round_up(size_t bytes, size_t unit) { return round_down(bytes + unit - 1, unit); }
 
-// Or nothing of it, since a part would grow stale.
-bool write_whole(const Fd& file, std::span<const std::byte> piece, off_t start) {
-  if (pwrite(file.get(), piece.data(), piece.size(), start) == std::ssize(piece)) return true;
-  punch(file, start, std::ssize(piece));
-  return false;
+bool write_whole(const Fd& file, Bytes piece, off_t start) {
+  return pwrite(file.get(), piece.data(), piece.size(), start) == std::ssize(piece);
 }
 
-std::string path_of(const Fd& file) { return fmt::format("/proc/self/fd/{}", file.get()); }
+// Shows `take` each piece that is in use, and where it starts. False if that, or reading, fails.
+bool read_pieces(const Fd& file, const std::function<bool(Bytes, off_t)>& take) {
+  const auto in_use = static_cast<off_t>(length_in_use(file));
+  std::vector<std::byte> piece(kHugePageBytes);
+  for (off_t start = 0; (start = lseek(file.get(), start, SEEK_DATA)) >= 0 && start < in_use;) {
+    for (const off_t end = std::min(lseek(file.get(), start, SEEK_HOLE), in_use); start < end;) {
+      const auto piece_end = std::min(end, static_cast<off_t>(round_up(start + 1, kHugePageBytes)));
+      const ssize_t size = pread(file.get(), piece.data(), piece_end - start, start);
+      if (size <= 0 || !take(std::span(piece).first(size), start)) return false;
+      start += size;
+    }
+  }
+  return true;
+}
+
+// A store of the fleet's that has the wrong owner is for an operator to judge.
+Strangers strangers_at(const std::filesystem::path& path, const layout::Claim& claim) {
+  return path == kDefaultStore && !is_store_of_fleet(path, claim) ? Strangers::moved_aside
+                                                                  : Strangers::refused;
+}
 
 struct sysinfo machine() {
   struct sysinfo info{};
@@ -96,14 +113,18 @@ Result<> keep_from_swap(std::span<std::byte> bytes) {
 }  // namespace
 
 Result<> TmpfsMedium::check(const std::filesystem::path& path, const Options& options) {
-  FARFENCE_TRY(check_place(path));
-  uint64_t held = 0;
-  if (const Fd file{::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW)}) {
-    FARFENCE_TRY(check_migration(file));
-    FARFENCE_TRY(check_claim(file, options.claim));
-    held = stat_of(file).st_blocks * S_BLKSIZE;
+  const auto file = find_store(path, strangers_at(path, options.claim));
+  FARFENCE_TRY(file);
+  struct stat status{};
+  if (*file) {
+    FARFENCE_TRY(check_migration(*file));
+    FARFENCE_TRY(check_claim(*file, options.claim));
+    status = stat_of(*file);
+  } else {
+    lstat(second_name_of(path).c_str(), &status);  // A start frees what a killed donor has left there.
   }
-  const auto space = std::filesystem::space(path.has_parent_path() ? path.parent_path() : ".");
+  const uint64_t held = status.st_blocks * S_BLKSIZE;
+  const auto space = std::filesystem::space(directory_of(path));
   if (space.capacity != 0 && held + space.available < layout::bytes_for(0))
     return fail("its file system has no room for the store's tables");
   const Fd stand_in(memfd_create("store", MFD_CLOEXEC));
@@ -114,11 +135,13 @@ Result<> TmpfsMedium::check(const std::filesystem::path& path, const Options& op
 
 Result<std::unique_ptr<TmpfsMedium>> TmpfsMedium::open(const std::filesystem::path& path,
                                                        const Options& options) {
-  auto file = open_locked(path).and_then([&](Fd locked) {
+  auto file = open_locked(path, strangers_at(path, options.claim)).and_then([&](Fd locked) {
     return check_claim(locked, options.claim).and_then([&] { return migrate(path, std::move(locked)); });
   });
   FARFENCE_TRY(file);
-  std::unique_ptr<TmpfsMedium> medium(new TmpfsMedium(std::move(*file), options));
+  if (const Result<> named = put_at(*file, second_name_of(path)); !named)
+    spdlog::warn("the store has no second name, to save it from being deleted: {}", named.error());
+  std::unique_ptr<TmpfsMedium> medium(new TmpfsMedium(path, std::move(*file), options));
   FARFENCE_TRY(medium->map());
   if (!options.unbacked && medium->has_holes()) {  // It is new, or a sparse copy, or was growing.
     medium->length_ = length_to_keep(medium->file_);
@@ -132,8 +155,9 @@ Result<std::unique_ptr<TmpfsMedium>> TmpfsMedium::open(const std::filesystem::pa
   return medium;
 }
 
-TmpfsMedium::TmpfsMedium(Fd file, const Options& options)
-    : file_(std::move(file)),
+TmpfsMedium::TmpfsMedium(std::filesystem::path path, Fd file, const Options& options)
+    : path_(std::move(path)),
+      file_(std::move(file)),
       options_(options),
       length_(layout::bytes_for(layout::slots_in(stat_of(file_).st_size))),
       most_bytes_(std::max({options.length, length_.load(), size_t{machine().totalram}})),
@@ -154,9 +178,8 @@ Result<> TmpfsMedium::map() {
 }
 
 TmpfsMedium::~TmpfsMedium() {
-  if (!overflowed_.empty()) spdlog::warn("the donor ends once its tmpfs has room for the rest of its store");
-  for (write_overflow(); !overflowed_.empty() && stat_of(file_).st_nlink != 0; write_overflow())
-    std::this_thread::sleep_for(kWaitForRoom);
+  const std::filesystem::path second_name = second_name_of(path_);
+  if (is_at(file_, path_) && is_at(file_, second_name)) unlink(second_name.c_str());
 }
 
 bool TmpfsMedium::set_length(size_t length) const {
@@ -217,7 +240,7 @@ bool TmpfsMedium::map_next() {
   if (options_.unbacked) return false;
   look_for_holes();
   if (mapped_ == length_) {
-    if (overflowed_.empty() && missing_bytes_ != 0) mapped_ = 0;
+    if (missing_bytes_ != 0) mapped_ = 0;
     return false;
   }
   if (mapped_ == 0) small_bytes_ = 0;
@@ -255,15 +278,20 @@ bool TmpfsMedium::take(size_t first, size_t end) {
   return true;
 }
 
-bool TmpfsMedium::take_small_pages(size_t first, size_t end) {
+size_t TmpfsMedium::take_step(const Fd& file, size_t first, size_t end) const {
   // The steps of all its donors fit in its slack, however long each has stalled since its look.
   constexpr size_t kStepInCgroup = 64 << 10;
+  const FreeMemory free = free_memory_within(options_.bounds);
+  const size_t step = std::min(end - first, free.in_cgroup ? kStepInCgroup : kHugePageBytes);
+  const bool taken = free.bytes != 0 && fallocate(file.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(first),
+                                                  static_cast<off_t>(step)) == 0;
+  return taken ? step : 0;
+}
+
+bool TmpfsMedium::take_small_pages(size_t first, size_t end) {
   while (first < end) {
-    const FreeMemory free = free_memory_within(options_.bounds);
-    const size_t step = std::min(end - first, free.in_cgroup ? kStepInCgroup : kHugePageBytes);
-    if (free.bytes == 0 ||
-        fallocate(file_.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(first), static_cast<off_t>(step)) != 0)
-      return false;
+    const size_t step = take_step(file_, first, end);
+    if (step == 0) return false;
     std::ignore = back_memory({start_ + first, step});  // It fails at a poisoned page, which can wait.
     first += step;
   }
@@ -285,100 +313,83 @@ bool TmpfsMedium::offer_core() {
   return clock_now() - before < 500us;
 }
 
-bool TmpfsMedium::is_at(const std::filesystem::path& path) const {
-  const struct stat own = stat_of(file_);
-  struct stat there{};
-  return lstat(path.c_str(), &there) == 0 && there.st_dev == own.st_dev && there.st_ino == own.st_ino;
-}
-
-bool TmpfsMedium::link_at(const std::filesystem::path& path) const {
-  return linkat(AT_FDCWD, path_of(file_).c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) == 0;
-}
-
-Result<Fd> TmpfsMedium::make_successor(const std::filesystem::path& path) const {
+Result<> TmpfsMedium::check_path_is_free(uint64_t identity) const {
   std::error_code reported_below;
-  std::filesystem::create_directories(path.parent_path(), reported_below);
-  const auto occupant = open_locked(path);
+  std::filesystem::create_directories(path_.parent_path(), reported_below);
+  const auto occupant = find_store(path_, Strangers::moved_aside);
   FARFENCE_TRY(occupant);
-  if (stat_of(*occupant).st_dev != stat_of(file_).st_dev &&
-      free_bytes_beside(*occupant) < length_in_use(file_))
-    return fail("it is on another tmpfs now, which has no room for it");
-  if (layout::Header other; pread(occupant->get(), &other, sizeof other, 0) != 0 &&
-                            other.identity != layout::View(*this).front().header.identity) {
+  if (!*occupant) return {};
+  if (flock(occupant->get(), LOCK_EX | LOCK_NB) != 0) return fail("another donor is using it");
+  if (layout::Header other;
+      pread(occupant->get(), &other, sizeof other, 0) != 0 && other.identity != identity)
     return fail("another store has taken its place");
-  }
-  // Whoever put that file there may still be writing to it.
-  std::string draft = path.string() + ".XXXXXX";
-  Fd file(mkostemp(draft.data(), O_CLOEXEC));
-  const absl::Cleanup unless_renamed = [&] { unlink(draft.c_str()); };
-  if (!file || flock(file.get(), LOCK_EX | LOCK_NB) != 0 ||
-      ftruncate(file.get(), layout::bytes_for(0)) != 0 || rename(draft.c_str(), path.c_str()) != 0) {
-    return fail_errno("cannot make it again");
-  }
-  return file;
+  return {};
 }
 
-// A piece leaves the old file first, which makes room for it on a full tmpfs.
-Result<> TmpfsMedium::move_to(Fd successor) {
-  constexpr size_t kMostOverflowed = 1024;  // Each is a mapping. Any more wait here.
-  if (overflowed_.empty()) shrink_to(length_in_use(file_));
-  if (!overflow_) overflow_ = Fd(memfd_create("store overflow", MFD_CLOEXEC));
-  if (!overflow_ || ftruncate(overflow_.get(), std::ssize(bytes())) != 0 ||
-      ftruncate(successor.get(), std::ssize(bytes())) != 0) {
-    return fail_errno("cannot write it back");
+Result<> TmpfsMedium::keep_names(uint64_t identity) const {
+  if (!is_at(file_, path_)) {
+    FARFENCE_TRY(check_path_is_free(identity));
+    FARFENCE_TRY(put_at(file_, path_));
+    spdlog::warn("the store {} was deleted, renamed or replaced while in use; it has that name again",
+                 path_.string());
   }
-  for (const auto& [start, size] : overflowed_) punch(file_, start, size);
-  std::vector<std::byte> piece(kHugePageBytes);
-  for (off_t start = 0; (start = lseek(file_.get(), start, SEEK_DATA)) >= 0;) {
-    for (const off_t end = lseek(file_.get(), start, SEEK_HOLE); start < end;) {
-      const auto piece_end = std::min(end, static_cast<off_t>(round_up(start + 1, kHugePageBytes)));
-      const ssize_t size = pread(file_.get(), piece.data(), piece_end - start, start);
-      if (size <= 0) return fail_errno("cannot write it back");
-      punch(file_, start, size);
-      const auto content = std::span(piece).first(size);
-      while (!write_whole(successor, content, start)) {
-        if (overflowed_.size() < kMostOverflowed && write_whole(overflow_, content, start)) {
-          overflowed_.push_back({start, size});
-          break;
-        }
-        std::this_thread::sleep_for(kWaitForRoom);
-      }
-      start += size;
-    }
+  std::ignore = put_at(file_, second_name_of(path_));
+  return {};
+}
+
+Result<Fd> TmpfsMedium::make_successor(uint64_t identity) const {
+  FARFENCE_TRY(check_path_is_free(identity));
+  auto successor = make_nameless_for(path_);
+  FARFENCE_TRY(successor);
+  const auto no_room = [] { return fail("there is no room for a copy of it"); };
+  const size_t length = options_.unbacked ? bytes_held() : length_.load();
+  if (std::min(free_memory_within(options_.bounds).bytes, free_bytes_beside(*successor)) < length)
+    return no_room();
+  for (size_t taken = 0; !options_.unbacked && taken < length;) {
+    const size_t step = take_step(*successor, taken, length);
+    if (step == 0) return no_room();
+    taken += step;
+  }
+  return successor;
+}
+
+// If the copy fails, the old file serves on.
+Result<> TmpfsMedium::change_to(Fd successor, uint64_t identity) {
+  if (ftruncate(successor.get(), std::ssize(bytes())) != 0 ||
+      !read_pieces(file_, [&](Bytes piece, off_t start) { return write_whole(successor, piece, start); }) ||
+      !check_path_is_free(identity) || !put_at(successor, path_)) {
+    return {};
   }
   std::ignore = set_length(0);  // It may be hidden under a mount, and come back.
   file_ = std::move(successor);
-  return take_in_overflow();
+  if (guarded_medium == this) guarded_file = file_.get();
+  return map();
 }
 
-bool TmpfsMedium::make_room_for_overflow() {
-  return !overflowed_.empty() && std::ranges::all_of(overflowed_, [&](const Piece& piece) {
-    return fallocate(file_.get(), 0, piece.start, piece.size) == 0;
-  });
-}
-
-void TmpfsMedium::write_overflow() {
-  std::erase_if(overflowed_, [&](const Piece& piece) {
-    std::vector<std::byte> content(piece.size);
-    const bool written = pread(overflow_.get(), content.data(), piece.size, piece.start) == piece.size &&
-                         write_whole(file_, content, piece.start);
-    if (written) punch(overflow_, piece.start, piece.size);
-    return written;
-  });
-}
-
-Result<> TmpfsMedium::take_in_overflow() {
-  write_overflow();
-  FARFENCE_TRY(map());
-  if (overflowed_.empty()) return {};
-  spdlog::error("the tmpfs has no room for part of the store, which is served from memory until it has");
-  for (const auto& [start, length] : overflowed_) {
-    if (mmap(&bytes()[start], length, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, overflow_.get(),
-             start) == MAP_FAILED) {
-      return fail_errno("cannot map what has not been written back");
+Result<> TmpfsMedium::leave_at_path(uint64_t identity) {
+  FARFENCE_TRY(check_path_is_free(identity));
+  auto heir = make_nameless_for(path_);
+  FARFENCE_TRY(heir);
+  const size_t length = length_in_use(file_);
+  if (stat_of(*heir).st_dev != stat_of(file_).st_dev && free_bytes_beside(*heir) < length)
+    return fail("it is on another tmpfs now, which has no room for it");
+  if (ftruncate(heir->get(), static_cast<off_t>(length)) != 0) return fail_errno("cannot make it again");
+  FARFENCE_TRY(put_at(*heir, path_));
+  shrink_to(length);
+  bool waited = false;
+  const bool moved = read_pieces(file_, [&](Bytes piece, off_t start) {
+    punch(file_, start, piece.size());
+    while (!write_whole(*heir, piece, start)) {
+      if (!std::exchange(waited, true))
+        spdlog::warn("the donor ends once its tmpfs has room for the rest of its store");
+      std::this_thread::sleep_for(kWaitForRoom);
     }
-  }
-  return keep_from_swap(bytes());
+    return true;
+  });
+  if (!moved) return fail_errno("cannot read it");
+  std::ignore = set_length(0);
+  file_ = std::move(*heir);
+  return {};
 }
 
 }  // namespace farfence::donor

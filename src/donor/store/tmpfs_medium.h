@@ -12,6 +12,9 @@
 
 namespace farfence::donor {
 
+// Any user can make files beside it, so a donor clears this path of theirs. Another might be a typing error.
+inline constexpr const char* kDefaultStore = "/dev/shm/farfence-donor.store";
+
 // A file on tmpfs, mapped, kept from swap, and locked against other donors. It has no holes, and is in huge
 // pages where the kernel gives them.
 class TmpfsMedium : public Medium {
@@ -29,7 +32,7 @@ class TmpfsMedium : public Medium {
   // Creates the file, or migrates one of an earlier format.
   static Result<std::unique_ptr<TmpfsMedium>> open(const std::filesystem::path& path, const Options& options);
 
-  // Waits until the file has room for any overflow.
+  // Takes its second name away, so that removing the store frees its memory.
   ~TmpfsMedium() override;
 
   [[nodiscard]] std::span<std::byte> bytes() const override { return {start_, length_}; }
@@ -53,28 +56,21 @@ class TmpfsMedium : public Medium {
   [[nodiscard]] uint64_t holes_found() const override { return holes_found_; }
   void note_holes() { ++holes_found_; }  // Safe in a signal handler.
 
-  // Otherwise the next start would not find its contents.
-  [[nodiscard]] bool is_at(const std::filesystem::path& path) const;
-  // Gives a file that was renamed its old name as well. False if it cannot.
-  [[nodiscard]] bool link_at(const std::filesystem::path& path) const;
-  // A file to be its successor at `path`, which must name nothing, or an unused copy of the same store.
-  [[nodiscard]] Result<Fd> make_successor(const std::filesystem::path& path) const;
-  // Moves what is in use there, a piece at a time, so that it takes no more memory. Nobody may be using it.
-  // The medium is then that file, even if it has been deleted in its turn.
-  // A piece whose room another program takes meanwhile overflows: it is served from this process's memory.
-  Result<> move_to(Fd successor);
-  // True if there is overflow, and the file now has room for all of it.
-  bool make_room_for_overflow();
-  // Writes what fits of the overflow to the file. Nobody may be using the contents.
-  Result<> take_in_overflow();
+  // Gives the file back whichever of its two names it has lost. It fails if the next start would not find it.
+  // Here and below, the path must name nothing, or an unused copy of the store that has this `identity`.
+  Result<> keep_names(uint64_t identity) const;
+
+  // For a file that cannot have its name back. A nameless one for its path, which has all its memory.
+  [[nodiscard]] Result<Fd> make_successor(uint64_t identity) const;
+  // Copies the contents, and lets go of its own file only once that one is whole and has the name.
+  // Nobody may be using them.
+  Result<> change_to(Fd successor, uint64_t identity);
+  // For a process that is about to end, and the file with it. Moves what is in use to its path a piece at a
+  // time, so that it takes no more memory. Waits if another program takes the room.
+  Result<> leave_at_path(uint64_t identity);
 
  private:
-  struct Piece {
-    off_t start = 0;
-    off_t size = 0;
-  };
-
-  TmpfsMedium(Fd file, const Options& options);
+  TmpfsMedium(std::filesystem::path path, Fd file, const Options& options);
 
   Result<> map();
   [[nodiscard]] bool set_length(size_t length) const;
@@ -85,8 +81,11 @@ class TmpfsMedium : public Medium {
   [[nodiscard]] bool take_small_pages(size_t first, size_t end);
   [[nodiscard]] bool collapse(size_t first, size_t end) const;
   void collapse_each(size_t first, size_t end);
-  void write_overflow();
+  // Returns how much it took, from `first` on. Zero if there was no memory.
+  [[nodiscard]] size_t take_step(const Fd& file, size_t first, size_t end) const;
+  Result<> check_path_is_free(uint64_t identity) const;
 
+  const std::filesystem::path path_;
   Fd file_;
   const Options options_;
   std::atomic<size_t> length_;
@@ -97,9 +96,6 @@ class TmpfsMedium : public Medium {
   size_t missing_bytes_ = 0;  // At the last look for holes.
   std::atomic<uint64_t> holes_found_ = 0;
   std::atomic<size_t> small_bytes_ = 0;
-
-  Fd overflow_;  // Has each such piece where the file should.
-  std::vector<Piece> overflowed_;
 };
 
 }  // namespace farfence::donor

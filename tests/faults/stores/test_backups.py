@@ -102,7 +102,7 @@ def test_a_restorer_that_is_still_writing_shares_no_file_with_the_donor(make_rig
     backup = rig.copy_store("donor0")
     with open(backup, "r+b") as restorer:
         backup.replace(rig.store("donor0"))
-        wait_until(lambda: rig.logs()["donor0"].count("listens on") == 2, what="the store to be written back")
+        wait_until(lambda: "has that name again" in rig.logs()["donor0"], what="the store to be put back")
         restorer.seek(store.BODIES)
         restorer.write(bytes(4 * store.BODY_BYTES))
     rig.restart("donor1", empty=True)

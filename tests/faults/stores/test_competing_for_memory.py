@@ -16,6 +16,7 @@ from record import PATIENCE
 from runs import next_line
 from repair.test_room_for_repair import HOARDER, await_down, await_repair, measure_room, move_stores, take_all
 from repair.test_room_for_repair import mount_tmpfs  # noqa: F401
+from stores.test_damage_in_use import delete_both_names
 
 ASKER = """
 import mmap, time
@@ -39,33 +40,35 @@ while True:
 """
 
 
-@pytest.mark.parametrize("stopped", [False, True], ids=["runs on", "is stopped meanwhile"])
-def test_a_write_back_whose_room_is_taken_loses_nothing(mount_tmpfs, make_rig, stopped):  # noqa: F811
+def beside_a_grabber(make_rig, tmpfs):
     rig = make_rig(donors=2, donor_mib=128)
-    tmpfs = mount_tmpfs(160)
     move_stores(rig, [tmpfs])
     recorder = rig.clean_recorder(size=64 * MiB)
     grabber = rig.spawn([sys.executable, "-c", GRABBER, tmpfs / "other"])
-
-    def runs():
-        """What donor0 logged before each time that it began to serve."""
-        rig.pid("donor0")
-        return rig.logs()["donor0"].split("listens on")[:-1]
-
-    def overflows():
-        return "served from memory" in runs()[-1]
-
-    def write_back_overflows():
-        before = len(runs())
-        (tmpfs / "donor0").unlink()
-        wait_until(lambda: len(runs()) > before, PATIENCE, what="the donor to serve again")
-        return overflows()
-
     assert grabber.stdout.readline() == "full\n"
-    wait_until(write_back_overflows, PATIENCE, what="the other program to win a race for room")
+    return rig, recorder, grabber
+
+
+def test_a_deleted_store_gives_none_of_its_room_away(mount_tmpfs, make_rig):  # noqa: F811
+    path = mount_tmpfs(160) / "donor0"
+    rig, _, _ = beside_a_grabber(make_rig, path.parent)
+    path.unlink()
+    wait_until(path.exists)
+    rig.restart("donor0")
+    rig.restart("donor1", empty=True)
+    rig.verify()
+    assert rig.entry(rig.status_of_all_donors(), "donor0")["capacity_bytes"] == 128 * MiB
+
+
+@pytest.mark.parametrize("stopped", [False, True], ids=["runs on", "is stopped meanwhile"])
+def test_a_nameless_store_without_room_for_a_copy_loses_nothing(mount_tmpfs, make_rig, stopped):  # noqa: F811
+    tmpfs = mount_tmpfs(160)
+    rig, recorder, grabber = beside_a_grabber(make_rig, tmpfs)
+    delete_both_names(rig, "donor0", tmpfs / "donor0")
+    rig.wait_for(lambda status: rig.entry(status, "donor0")["state"] == "draining")
     recorder.do("clean")
     rig.kill("donor1")
-    if stopped:  # It may have won the room back by now.
+    if stopped:  # It may win every race for room.
         rig.daemon("donor0").send_signal(signal.SIGTERM)
         wait_until(lambda: "ends once" in rig.logs()["donor0"] or rig.daemon("donor0").poll() is not None, PATIENCE)
     grabber.kill()
@@ -74,7 +77,8 @@ def test_a_write_back_whose_room_is_taken_loses_nothing(mount_tmpfs, make_rig, s
     if stopped:
         assert rig.await_exit("donor0") == 0
     else:
-        wait_until(lambda: not overflows(), PATIENCE, what="the rest to be written back")
+        execute(["mount", "-o", "remount,size=300M", tmpfs])
+        wait_until((tmpfs / "donor0").exists, PATIENCE, what="the store to be copied")
         rig.kill("donor0")
     rig.start_node("donor0")
     rig.start_node("donor1", empty=True)

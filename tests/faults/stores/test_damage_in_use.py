@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import sys
 import time
 
 import pytest
@@ -87,30 +88,70 @@ def test_pages_in_another_copys_place_do_not_count(pair):
     survive_on_the_file_of_donor0(pair)
 
 
+def delete_both_names(rig, donor, path):
+    rig.pause(donor)
+    path.unlink()
+    store.second_name(path).unlink(missing_ok=True)
+    rig.resume(donor)
+
+
+def test_hosts_hear_at_once_of_a_cut_that_no_read_and_no_scrub_has_met(make_rig):
+    """The scrub needs 15 s to reach the last of these copies."""
+    rig = make_rig(donors=2, donor_mib=384)
+    writer = rig.start([sys.executable, "-c", "import mmap; m = mmap.mmap(-1, 240 << 20, flags=mmap.MAP_PRIVATE); "
+                        "m[::4096] = b'x' * 61440; print(flush=True); input()"], limit="4M")
+    assert writer.stdout.readline() == "\n"
+    path = rig.store("donor0")
+    length = path.stat().st_size
+    os.truncate(path, store.place_of_body(55))
+    wait_until(lambda: path.stat().st_size == length)
+    wait_until(lambda: "was cut off" in rig.logs()["donor0"], what="the donor to tell of the cut")
+    await_finding(rig)
+
+
 @pytest.mark.parametrize("replaced", [False, True], ids=["deleted", "replaced by a backup"])
-def test_every_store_loses_its_file_in_use(pair, replaced):
+def test_every_store_loses_its_name_in_use_and_is_whole_as_soon_as_it_has_it_again(pair, replaced):
     backups = {donor: pair.copy_store(donor) for donor in pair.donors}
     pair.load()
     for donor, backup in backups.items():
-        backup.replace(pair.store(donor)) if replaced else pair.store(donor).unlink()
-    wait_until(lambda: all(pair.logs()[donor].count("listens on") == 2 for donor in pair.donors),
-               what="the stores to be written back")
+        path, of_backup = pair.store(donor), backup.stat()
+        own = path.stat()
+        backup.replace(path) if replaced else path.unlink()
+        wait_until(lambda: path.exists() and not os.path.samestat(path.stat(), of_backup), what="the store's return")
+        assert os.path.samestat(path.stat(), own), "the pages had to move, and a kill would have lost some"
+    pair.restart(*pair.donors)
+    pair.verify()
+
+
+def test_every_store_loses_both_its_names_in_use_twice(pair):
+    pair.load()
+    for starts in 2, 3:
+        for donor in pair.donors:
+            delete_both_names(pair, donor, pair.store(donor))
+        wait_until(lambda: all(pair.logs()[donor].count("listens on") == starts for donor in pair.donors)
+                   and all(store.second_name(pair.store(donor)).exists() for donor in pair.donors),
+                   what="the stores to be copied")
     pair.await_progress()
     pair.restart(*pair.donors)
     pair.verify()
 
 
-def test_every_store_is_deleted_again_while_it_is_written_back(pair):
+def test_every_store_is_deleted_again_as_soon_as_it_has_been_copied(pair):
     pair.clean_recorder()
     for donor in pair.donors:
         path = pair.store(donor)
-        path.unlink()
+        delete_both_names(pair, donor, path)
         deadline = time.monotonic() + 30
-        while not path.exists():  # Without a pause, since the move is brief.
+        while not path.exists():  # Without a pause, so that it may have no second name yet.
             assert time.monotonic() < deadline
         path.unlink()
         wait_until(lambda: pair.logs()[donor].count("listens on") >= 2 and path.exists())
     pair.verify()
+
+
+def test_removing_a_stopped_donors_store_frees_its_memory(pair):
+    pair.kill("donor0", signal_number=signal.SIGTERM)
+    assert pair.store("donor0").stat().st_nlink == 1
 
 
 @pytest.mark.parametrize("how", ["renamed", "mounted afresh", "mounted over"])
