@@ -154,12 +154,15 @@ void Body::begin_tenancy(uint64_t salt) {
   former_salt_ = salt_.load();
   relabelled_ = 0;
   salt_ = salt;
+}
+
+void Body::relabel() {
   for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
     const std::lock_guard lock(lock_of(offset));
     ++relabelled_;
     layout::PageLabel label = data_.labels[offset];
     if (label.version == 0 || mark_of(label) != known_.marks[offset]) continue;
-    label.placed_checksum += salt - former_salt_;
+    label.placed_checksum += salt_ - former_salt_;
     layout::store_in_order(data_.labels[offset].placed_checksum, label.placed_checksum);
     known_.marks[offset] = mark_of(label);
   }

@@ -70,12 +70,13 @@ class Body {
   void fill_from(Body& original);
 
   // A body that has been shared is not written until it has a new tenancy. That takes three steps, without
-  // writers: `check_labels`, a record that names the next tenancy, and `begin_tenancy`. A kill therefore
-  // leaves no label more than one behind.
+  // writers: `check_labels`, `begin_tenancy` together with a record that names it, and `relabel`. A kill
+  // therefore leaves no label more than one behind.
   void note_shared() { was_shared_ = true; }
   [[nodiscard]] bool was_shared() const { return was_shared_; }
   void check_labels();
   void begin_tenancy(uint64_t salt);
+  void relabel();
 
   // The store's: held shared while writing pages, and exclusively while the body gains a clone or a tenancy.
   std::shared_mutex writers;

@@ -181,10 +181,10 @@ void Catalog::set_body(const CopyKey& key, std::shared_ptr<Body> body, bool read
   attach(copy, std::move(body), read_only);
 }
 
-void Catalog::name_next_tenancy(const CopyKey& key, uint64_t salt) {
+void Catalog::begin_tenancy(const CopyKey& key, uint64_t salt) {
   const Copy& copy = *find(key);
-  write_record(key, copy, {.body = copy.body->slot(), .salt = salt, .former_salt = copy.body->tenancy().salt},
-               copy.read_only);
+  copy.body->begin_tenancy(salt);
+  write_record(key, copy, copy.body->tenancy(), copy.read_only);
 }
 
 void Catalog::remove_copy(const CopyKey& key) {

@@ -60,7 +60,7 @@ class Catalog {
                               bool read_only);
   void set_body(const CopyKey& key, std::shared_ptr<Body> body, bool read_only = false);
   // For a copy that has a body to itself.
-  void name_next_tenancy(const CopyKey& key, uint64_t salt);
+  void begin_tenancy(const CopyKey& key, uint64_t salt);
   void remove_copy(const CopyKey& key);
 
   // Moves a record to the first free slot, if that comes before its own.

@@ -52,8 +52,8 @@ bool Store::shrink() {
   {
     const std::lock_guard no_grants(granting_);
     const std::lock_guard lock(catalog_mutex_);
-    const uint32_t least =
-        std::clamp<uint32_t>(size_, slots_ - std::min<uint32_t>(slots_, kSlotsAtOnce), slots_);
+    const uint32_t least = std::clamp<uint32_t>(std::max<uint32_t>(size_, catalog_.room_taken()),
+                                                slots_ - std::min<uint32_t>(slots_, kSlotsAtOnce), slots_);
     left = pool_.shrink_towards(catalog_.slots_for_records(least));
     catalog_.set_slots(left);
     shrunk = slots_.exchange(left) != left;

@@ -380,9 +380,9 @@ void Store::take_over_body(const CopyKey& key, Body& body) {
     const std::lock_guard lock(catalog_mutex_);
     const auto* copy = catalog_.find(key);
     if (copy == nullptr || copy->body.get() != &body || body.copies != 1) return;
-    catalog_.name_next_tenancy(key, salt);
+    catalog_.begin_tenancy(key, salt);
   }
-  body.begin_tenancy(salt);
+  body.relabel();
 }
 
 std::array<wire::Version, kExtentPages> Store::versions(const CopyKey& key) const {

@@ -78,15 +78,33 @@ class StoreTest : public testing::Test {
   Rig rig{medium};
 };
 
+// Does something in the middle of copying a body.
+struct Interrupted : MemoryMedium {
+  using MemoryMedium::MemoryMedium;
+  bool offer_core() override {
+    if (meanwhile) std::exchange(meanwhile, {})();
+    return false;
+  }
+  std::function<void()> meanwhile;
+};
+
+TEST(Store, ASecondResizeDoesNotShrinkItBelowWhatIsGranted) {
+  Interrupted medium(kCapacity);
+  const Rig rig(medium);
+  for (CopyId copy = 1; copy <= 5; ++copy) {
+    rig.grant(copy);
+    for (uint16_t offset = 0; offset < 64; ++offset) rig.write(copy, offset, 1);
+  }
+  for (CopyId copy = 1; copy <= 4; ++copy) rig.store->free({kHost, copy});
+  for (CopyId copy = 6; copy <= 8; ++copy) rig.grant(copy);
+  ASSERT_TRUE(rig.store->resize(4));
+  medium.meanwhile = [&] { EXPECT_TRUE(rig.store->resize(1)); };
+  rig.settle();
+  EXPECT_EQ(std::tuple(rig.store->size_extents(), rig.store->extents_with_memory()), std::tuple(1, 4));
+}
+
 TEST(Store, ACloneIsGrantedWhileItsOriginalIsBeingCopied) {
-  struct Interrupted : MemoryMedium {
-    using MemoryMedium::MemoryMedium;
-    bool offer_core() override {
-      if (meanwhile) std::exchange(meanwhile, {})();
-      return false;
-    }
-    std::function<void()> meanwhile;
-  } medium(kCapacity);
+  Interrupted medium(kCapacity);
   const Rig rig(medium);
   rig.grant(1);
   for (uint16_t offset = 0; offset < 64; ++offset) rig.write(1, offset, 5);
@@ -407,6 +425,25 @@ TEST_F(StoreTest, PagesOutlastAnyNumberOfTenanciesAndAKillAsEachBegins) {
     rig.restart();
   }
   EXPECT_EQ(std::tuple(rig.read(1, 0), rig.read(1, 2), rig.store->damaged_pages()), std::tuple(1, 599, 0));
+}
+
+TEST_F(StoreTest, ACopyThatPartsAsItsTenancyBeginsKeepsItsPages) {
+  rig.grant(1);
+  rig.write(1, 0, 1);
+  for (CopyId clone = 2; clone < 1000; ++clone) {
+    rig.grant(clone, 1, 0, wire::Sharing::share);
+    rig.store->free({kHost, clone});
+    const uint64_t check = view.copy(0).check;
+    const uint64_t salt = view.copy(0).tenancy().salt;
+    {
+      const std::jthread writer([&] { rig.write(1, 1, clone); });
+      while (std::atomic_ref(view.copy(0).check) == check) std::this_thread::yield();
+      rig.store->make_writable({kHost, 1});
+    }
+    ASSERT_NE(view.copy(0).tenancy().salt, salt);
+  }
+  rig.restart();
+  EXPECT_EQ(rig.read(1, 0), 1);
 }
 
 TEST_F(StoreTest, ADamagedPageIsForgottenAndChangesTheGeneration) {
