@@ -8,4 +8,6 @@
 
 **Fix.** The host [reads copies back](../reading-back.md), and mends them in place. That entry also says what a lying donor can still hide, and why.
 
+**Still open.** A forgery counts until its host reads one. Reading every copy back after a donor's restart would pass 1.5 TiB through its link, about nine minutes at 25 Gbit/s, and prove nothing: whoever can write the store can do so again afterwards. It was not built. `test_a_forgery_that_nobody_has_read_is_no_reason_to_let_the_other_copy_go` is expected to fail.
+
 **Tests,** in `tests/faults/stores/test_forged_pages.py`, and the simulator's seeds from 2,000,000,000.

@@ -150,6 +150,7 @@ void LocalCluster::discard_pages(const LocalNode& node) const {
       donor::is_store_of(file, node.address)) {
     fs::remove(path);
     fs::remove(donor::migration_draft_of(path));
+    fs::remove(donor::second_name_of(path));
   }
 }
 

@@ -103,6 +103,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   Members members;
   const MembersFile members_file(options.identity_dir / "members.json", options.cluster_keys, members);
   Fleet fleet(state.host(), {.host_name = Name::from(options.name),
+                             .id = public_key_of(state.identity_key()),
                              .incarnation = state.incarnation(),
                              .seeds = options.seeds,
                              .remembered = members.addresses(wire::Role::donor),

@@ -22,6 +22,7 @@ void DonorWatch::suspect(DonorIndex donor) {
 void DonorWatch::note_forgery(DonorIndex donor) {
   const std::lock_guard lock(state_.mutex);
   if (std::exchange(state_.view[donor].forged, true)) return;
+  state_.record.donors[donor].forged_in = state_.view[donor].generation;
   spdlog::error("donor {} has a forged page, so its copies count only once they have been read back",
                 state_.name_of(donor));
   ++state_.revision;
@@ -84,7 +85,7 @@ void DonorWatch::on_heartbeat(DonorIndex index, const wire::DonorInfo& info, uin
   note_if_cut_off(now);
   trials_.set_busy(index, info.busy != 0);
   DonorView view = state_.view[index];
-  view.forged &= view.generation == generation;
+  view.forged = generation != 0 && state_.record.donors[index].forged_in == generation;
   view.generation = generation;
   view.losses = info.losses;
   view.expected = false;

@@ -65,6 +65,7 @@ class Fleet {
 
   // Rises whenever the view changes in anything but load. Partitions should then be woken.
   [[nodiscard]] uint64_t revision() const { return state_.revision; }
+  [[nodiscard]] const CallerId& id() const { return state_.options.id; }
   [[nodiscard]] uint64_t incarnation() const { return state_.options.incarnation; }
 
   // A request went unanswered, or its answer was odd. Reads avoid the donor until it answers a heartbeat.

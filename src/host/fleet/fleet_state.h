@@ -15,6 +15,7 @@ namespace farfence::host {
 
 struct FleetOptions {
   Name host_name;
+  CallerId id{};  // By which donors know it.
   uint64_t incarnation = 0;
   std::vector<Address> seeds;
   std::vector<Address> remembered;  // Donors of an earlier daemon's. They are called if no other is up.

@@ -126,7 +126,7 @@ class Partition final : private StoredPages {
   Mutex mutex_{*this};
   Context context_;
   Loader loader_{context_};
-  ReadBack read_back_{context_};
+  ReadBack read_back_{context_, *this};
   Outbox outbox_{context_};
   Eviction eviction_{context_, outbox_};
   Prefetch prefetch_{context_, loader_, eviction_};

@@ -69,6 +69,8 @@ ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), f
       }
       states()[extent].copies[slot] = {
           .ref = copy, .granted = true, .complete = false, .doubted = stored.written, .all_unread = true};
+      if (stored.written && ((stored.suspect_copies >> slot & 1) != 0 || view_[copy.donor].forged))
+        suspect_forgery(extent, copy.id);
       restored.push_back(copy);
     }
     note_change(extent);
@@ -455,6 +457,7 @@ void ExtentMap::add(Extent extent, CopyRef copy, bool unchecked) {
 CopyRef ExtentMap::vacate(Extent extent, wire::CopyId id) {
   const size_t slot = slot_of(extent, id);
   const CopyRef copy = record_.extents[extent].copies.at(slot).exchange({});
+  set_forgery(extent, slot, Forgery::none);
   states()[extent].copies[slot] = {};
   groups_.count_copy(extent, copy.donor, -1);
   unread_.erase({extent, id});
@@ -552,16 +555,21 @@ void ExtentMap::note_read(Extent extent, wire::CopyId id, const PageSet& pages) 
   if (left.any()) note_unread(extent, id, left);
 }
 
+void ExtentMap::set_forgery(Extent extent, size_t slot, Forgery forgery) {
+  states()[extent].copies.at(slot).forgery = forgery;
+  std::atomic<uint8_t>& recorded = record_.extents[extent].suspect_copies;
+  recorded = std::bitset<kMaxCopies>(recorded).set(slot, forgery != Forgery::none).to_ulong();
+}
+
 void ExtentMap::suspect_forgery(Extent extent, wire::CopyId id) {
-  Forgery& forgery = states()[extent].copies.at(slot_of(extent, id)).forgery;
-  if (forgery != Forgery::none) return;
-  forgery = Forgery::suspected;
+  if (find(extent, id)->forgery != Forgery::none) return;
+  set_forgery(extent, slot_of(extent, id), Forgery::suspected);
   note_unread(extent, id);
   set_complete(extent, id, false);
 }
 
 void ExtentMap::judge_forgery(Extent extent, wire::CopyId id, bool unmended) {
-  states()[extent].copies.at(slot_of(extent, id)).forgery = unmended ? Forgery::lasting : Forgery::none;
+  set_forgery(extent, slot_of(extent, id), unmended ? Forgery::lasting : Forgery::none);
   note_change(extent);
 }
 

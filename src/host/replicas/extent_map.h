@@ -244,6 +244,7 @@ class ExtentMap {
   CopyRef vacate(Extent extent, wire::CopyId id);
   void give_up(Extent extent, CopyRef copy, const Copies& kept);
   bool give_up_stranded(Extent extent);
+  void set_forgery(Extent extent, size_t slot, Forgery forgery);
   void rely_on_all(Extent extent);
 
   PartitionRecord& record_;

@@ -113,7 +113,10 @@ void Repair::reconcile(Extent extent, Instant now) {
   if (!map_.committed(extent)) return finish(extent);
   if (map_.take_news_of_stray(extent) && pages_.revive(extent)) {
     inquest_.close(extent);
-    for (const Copy& copy : map_.copies(extent)) map_.set_complete(extent, copy.id(), false);
+    for (const Copy& copy : map_.copies(extent)) {
+      map_.set_complete(extent, copy.id(), false);
+      map_.note_unread(extent, copy.id());  // It may still have a forgery of a page that was lost.
+    }
   }
   map_.adopt_spares(extent);
   relieve(extent, now);

@@ -36,6 +36,7 @@ struct alignas(256) DonorRecord {
   // As last heard. A daemon that starts while the donor is dead must still keep room back for its repair.
   Name failure_domain;
   std::atomic<uint32_t> capacity_extents;  // As configured.
+  std::atomic<uint64_t> forged_in;         // The last generation in which it served a forged page, or zero.
 };
 
 // Tells the file that a daemon was using from a copy of it.
@@ -78,8 +79,9 @@ inline constexpr size_t kMaxCopies = wire::kMaxSources + 1;  // At one time, com
 
 struct alignas(64) ExtentRecord {
   std::atomic<bool> committed;
-  std::atomic<bool> written;  // Until then its versions are all zero.
-  channel::Spare<6> spare;
+  std::atomic<bool> written;            // Until then its versions are all zero.
+  std::atomic<uint8_t> suspect_copies;  // A bit for each of `copies` that counts only once it is read back.
+  channel::Spare<5> spare;
   std::array<std::atomic<CopyRef>, kMaxCopies> copies;  // Each is recorded before its grant is asked for.
   std::atomic<uint64_t> shared_since;  // The fork that made its copies read-only. Zero while it has room.
 };

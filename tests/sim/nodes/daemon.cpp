@@ -18,7 +18,7 @@ Daemon::Daemon(Stage& shared, HostState& state)
       host(state),
       fleet(*host.record_file.as<host::HostRecord>(),
             {.host_name = Name::from(host.name),
-
+             .id = stage.network.caller_of(host.id),
              .incarnation = host.incarnation,
              .seeds = kSeeds,
              .random_seed = stage.dice.next(),

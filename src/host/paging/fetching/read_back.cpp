@@ -31,6 +31,7 @@ Instant ReadBack::step(Lane& lane, Instant now) {
     const bool reachable = map.find(extent, job.copy.id) != nullptr && map.view()[job.copy.donor].up();
     if (!reachable || (now >= job.due && !choose_batch(extent, job))) {
       if (reachable) end_pass(extent, job, now);
+      if (!reachable || !job.unmended) inquest_.close(extent);
       at = jobs_.erase(at);
       next = now;
       continue;
@@ -54,6 +55,7 @@ void ReadBack::start_jobs(Instant now) {
   for (; !rests_.empty() && rests_.front().first <= now; rests_.pop_front()) {
     const CopyOfExtent rested = rests_.front().second;
     resting_.erase(rested);
+    if (map.find(rested.first, rested.second) == nullptr) inquest_.close(rested.first);
     map.note_change(rested.first);  // Repair asks again, if it still has to.
   }
   while (jobs_.size() < kJobsAtOnce) {
@@ -115,7 +117,12 @@ void ReadBack::ask(Extent extent, Job& job, Lane& lane, Instant now) {
   const wire::Header header{.kind = wire::Kind::read,
                             .count = static_cast<uint16_t>(job.batch.size()),
                             .id = kOwnFlag | uint64_t{job.request} << 16 | donor};
-  wire::Writer& writer = lane.outgoing.add(address, Traffic::bulk, header).put(wire::Read{.checked = 1});
+  wire::Read read{.checked = 1};
+  if (job.question) {  // As a donor would pull them.
+    read.owner = context_.fleet.id();
+    read.ticket = wire::ticket_of(context_.map.first_ticket(), extent);
+  }
+  wire::Writer& writer = lane.outgoing.add(address, Traffic::bulk, header).put(read);
   for (const auto& [offset, version] : job.batch) {
     writer.put(wire::PageItem{
         .copy = from.id, .version = version, .tag = first_page_of(extent) + offset, .offset = offset});
@@ -148,6 +155,7 @@ void ReadBack::on_reply(const Lane& lane, Instant now) {
   if (!context_.hear(lane.header, Direction::in)) return;
   const auto found = std::ranges::find_if(jobs_, [&](const auto& entry) {
     return entry.second.unanswered.count != 0 &&
+           entry.second.asked().donor == static_cast<DonorIndex>(lane.header.id) &&
            entry.second.request == static_cast<uint16_t>(lane.header.id >> 16);
   });
   if (found == jobs_.end()) return;
@@ -183,6 +191,7 @@ void ReadBack::take_own_pages(Extent extent, Job& job, const OpenedReply& reply)
   if (job.batch.empty() || ++job.failures < kFailuresOfForgery) return;
   if (checksum_fits) context_.fleet.watch.note_forgery(job.copy.donor);  // The network cannot have done that.
   context_.map.suspect_forgery(extent, job.copy.id);
+  if (job.question) return give_up_batch(extent, job, *job.question);
   seek_sources(extent, job);
 }
 
@@ -193,16 +202,32 @@ void ReadBack::seek_sources(Extent extent, Job& job) {
   for (const Copy& other : others | std::views::reverse) {
     if (other.ref != job.copy && map.view()[other.donor()].up()) job.sources.push_back(other.ref);
   }
-  if (!job.sources.empty() && ++job.rounds <= kRoundsOfMending) return;
-  job.sources.clear();
+  if (++job.rounds < kRoundsOfMending) return;
+  job.question = inquest_.question_for(extent, *map.find(extent, job.copy.id), 0);
+  job.question->sources.clear();
+}
+
+void ReadBack::give_up_batch(Extent extent, Job& job, const Inquest::Question& question) {
+  std::erase_if(job.batch, [&](const Wanted& page) { return job.opened_elsewhere.test(page.offset); });
+  ExtentVersions forged{};
+  for (const Wanted& page : job.batch) forged[page.offset] = page.version;
+  inquest_.note_denial(extent, question, forged);
+  if (inquest_.proves_loss(extent, job.copy.id)) {
+    for (const Wanted& page : job.batch) pages_.lose(first_page_of(extent) + page.offset, page.version);
+  }
   job.batch.clear();
   job.unmended = true;
 }
 
 void ReadBack::take_sources_pages(Extent extent, Job& job, const OpenedReply& reply) {
+  const bool answers_all = std::ranges::all_of(job.batch, [&](const Wanted& page) {
+    return std::ranges::count(reply.items, first_page_of(extent) + page.offset, &wire::PageItem::tag) != 0;
+  });
+  if (job.question && answers_all) job.question->sources.push_back({.ref = job.sources.back()});
   for (const Wanted& page : job.batch) {
     const OpenedReply::Item* item = item_for(reply, first_page_of(extent) + page.offset);
     if (item == nullptr || !item->genuine || item->version != page.version) continue;
+    job.opened_elsewhere.set(page.offset);
     Mend& mend = job.mends.emplace_back(Mend{page});
     std::copy_n(&reply.plain[(item - reply.items.data()) * kPageBytes], kPageBytes, mend.plain.begin());
   }

@@ -5,6 +5,7 @@
 #include "host/link/retries.h"
 #include "host/paging/context.h"
 #include "host/paging/lane.h"
+#include "host/replicas/inquest.h"
 
 namespace farfence::host {
 
@@ -12,9 +13,12 @@ namespace farfence::host {
 //
 // A page that keeps failing is forged. It is then read from the other copies, and the first that opens is
 // written over it, under the same version. So nothing is dropped, and a false alarm does no harm.
+//
+// If no copy has one that opens, the page is lost. A bad link looks the same in ordinary replies, so the last
+// round asks for replies that the donors vouch for byte by byte, and only those count.
 class ReadBack {
  public:
-  explicit ReadBack(Context& context) : context_(context) {}
+  ReadBack(Context& context, StoredPages& pages) : context_(context), pages_(pages) {}
 
   // Whether a reply to a read is for `on_reply`.
   static constexpr bool asked(const wire::Header& header) { return (header.id & kOwnFlag) != 0; }
@@ -44,6 +48,9 @@ class ReadBack {
     std::vector<Mend> mends;       // To be written.
     unsigned rounds = 0;           // Of asking the sources.
     bool unmended = false;         // Some page stays forged.
+    // Only in the last round. Its sources are those that have answered for every page of the batch.
+    std::optional<Inquest::Question> question;
+    PageSet opened_elsewhere;
     uint16_t request = 0;
     Sendings unanswered;
     Instant due{};
@@ -60,8 +67,11 @@ class ReadBack {
   void take_own_pages(Extent extent, Job& job, const OpenedReply& reply);
   static void take_sources_pages(Extent extent, Job& job, const OpenedReply& reply);
   void seek_sources(Extent extent, Job& job);
+  void give_up_batch(Extent extent, Job& job, const Inquest::Question& question);
 
   Context& context_;
+  StoredPages& pages_;
+  Inquest inquest_{context_.map, context_.fleet};
   std::map<CopyOfExtent, Job> jobs_;
   std::deque<std::pair<Instant, CopyOfExtent>> rests_;  // After a pass that left pages unread, until then.
   absl::btree_set<CopyOfExtent> resting_;
