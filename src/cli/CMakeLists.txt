@@ -13,6 +13,7 @@ add_library(farfence_operator STATIC
   fleet/objections.cpp
   fleet/past_counts.cpp
   fleet/survey.cpp
+  fleet/unknowns.cpp
   local/cluster.cpp
   local/layout.cpp
   local/process.cpp
@@ -29,7 +30,7 @@ target_link_libraries(farfence_operator
 
 farfence_unit_test(cli_test
   SOURCES commands/explain_waits.cpp commands/explain_waits_test.cpp
-          fleet/health_test.cpp fleet/named_runs_test.cpp terminal_test.cpp
+          fleet/health_test.cpp fleet/named_runs_test.cpp fleet/unknowns_test.cpp terminal_test.cpp
   LIBRARIES farfence_operator)
 
 add_executable(farfence_cli
@@ -39,6 +40,7 @@ add_executable(farfence_cli
   commands/explain_set.cpp
   commands/explain_sizes.cpp
   commands/explain_waits.cpp
+  commands/forget.cpp
   commands/key.cpp
   commands/maintenance.cpp
   commands/metrics.cpp

@@ -43,6 +43,7 @@ Json status(const Donor& donor, Instant now) {
           {"release", kRelease},
           {"pid", getpid()},
           {"uptime_seconds", to_seconds(report.uptime)},
+          {"listened_seconds", to_seconds(report.listened)},
           {"identity", fmt::format("{:016x}", store.identity())},
           {"failure_domain", donor.config().failure_domain.view()},
           {"state", store.draining() ? "draining" : "up"},
@@ -90,7 +91,8 @@ Json forget(Donor& donor, const Json& request, Instant now) {
   bool forgotten = false;
   for (const HostReport& host : donor.report().hosts) {
     if (request.value("host", "") != net::identity_of(host.id)) continue;
-    if (!donor.forget_host(host.id, now)) return admin::error("it still hears that host");
+    if (!donor.forget_host(host.id, now))
+      return admin::error("it still hears that host, or has not listened for long enough");
     forgotten = true;
   }
   // After a reboot this donor knows it only as a member, perhaps by an earlier boot.

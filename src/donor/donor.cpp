@@ -404,6 +404,7 @@ void Donor::send_heartbeats(Instant now, Sender& sender) {
 void Donor::keep_up(Instant now) {
   const VitalStep step;
   upkeep_due_ = now + kUpkeepInterval;
+  listening_.note(now);
   inbound_.tick(now);
   outbound_.tick(now);
   review_ended_boots(now);
@@ -430,6 +431,7 @@ void Donor::review_ended_boots(Instant now) {
 DonorReport Donor::report() const {
   DonorReport report{.donors = directory_.entries(),
                      .uptime = progress_.listened_for(clock_now()),
+                     .listened = listening_.length(clock_now()),
                      .syncs_pending = syncer_.pending(),
                      .pages_read = pages_read_,
                      .pages_written = pages_written_,
@@ -451,18 +453,13 @@ DonorReport Donor::report() const {
   return report;
 }
 
-bool Donor::hears(const CallerId& host, Instant now) const {
-  const auto last = sightings_.find(host);
-  return last && now - last->at < wire::kHostAwayAfter;
-}
-
-// A donor that has just started has not yet listened for long enough to say so.
 bool Donor::is_silent(const CallerId& host, Instant now) const {
-  return !hears(host, now) && progress_.listened_for(now) >= wire::kHostAwayAfter;
+  const auto last = sightings_.find(host);
+  return listening_.length(now) >= wire::kHostAwayAfter && (!last || now - last->at >= wire::kHostAwayAfter);
 }
 
 bool Donor::forget_host(const CallerId& id, Instant now) {
-  if (hears(id, now) && store_.count_copies(id) != 0) return false;
+  if (!is_silent(id, now) && store_.count_copies(id) != 0) return false;
   store_.forget(id);
   config_.members->forget(wire::Role::host, net::identity_of(id));
   sightings_.forget(id);

@@ -4,6 +4,7 @@
 #include "donor/auditor.h"
 #include "donor/demand.h"
 #include "donor/frees.h"
+#include "donor/listening.h"
 #include "donor/refused_hosts.h"
 #include "donor/rescuer.h"
 #include "donor/reservations.h"
@@ -42,6 +43,7 @@ struct DonorReport {
   std::vector<Directory::Entry> donors;
   std::vector<HostReport> hosts;
   Duration uptime{};
+  Duration listened{};  // See Listening.
   size_t syncs_pending = 0;
   uint64_t pages_read = 0;
   uint64_t pages_written = 0;
@@ -78,7 +80,7 @@ class Donor {
   [[nodiscard]] Store& store() const { return store_; }
   [[nodiscard]] DonorReport report() const;
   [[nodiscard]] const RefusedHosts& refused_hosts() const { return refused_hosts_; }
-  // False if it has copies here and is still heard.
+  // False if it has copies here, and this donor has not yet listened for it in vain for long enough.
   bool forget_host(const CallerId& id, Instant now);
   // In bytes a second, each way.
   void set_link_rate(double rate) {
@@ -112,7 +114,6 @@ class Donor {
   void send_pages(Exchange& exchange, Flow flow, std::span<const wire::PageItem> items,
                   std::span<const Bytes> parts);
   wire::DonorInfo describe_self(Instant now);
-  [[nodiscard]] bool hears(const CallerId& host, Instant now) const;
   [[nodiscard]] bool is_silent(const CallerId& host, Instant now) const;
   void review_ended_boots(Instant now);
   void send_heartbeats(Instant now, Sender& sender);
@@ -127,6 +128,7 @@ class Donor {
   Auditor auditor_{store_};
   Frees frees_{store_};
   Sightings sightings_;
+  Listening listening_;
   RefusedHosts refused_hosts_;
   Demand demand_;
   Reservations reservations_{store_};

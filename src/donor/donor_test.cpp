@@ -106,10 +106,26 @@ TEST_F(BootsTest, NoDonorGivesACloneTheCopiesOfADaemonThatItHears) {
 
 TEST_F(DonorTest, AHostThatIsHeardIsNotForgotten) {
   fill(0, 1, 0, 1);
-  EXPECT_FALSE(nodes[0]->donor.forget_host(caller, now + wire::kHostAwayAfter - 1s));
+  run_for(wire::kHostAwayAfter - 1s);
+  EXPECT_FALSE(nodes[0]->donor.forget_host(caller, now));
   EXPECT_EQ(read(0, 1, 0).version, 1);
-  EXPECT_TRUE(nodes[0]->donor.forget_host(caller, now + wire::kHostAwayAfter));
+  run_for(1s);
+  EXPECT_TRUE(nodes[0]->donor.forget_host(caller, now));
   EXPECT_EQ(nodes[0]->store->committed_extents(), 0);
+}
+
+TEST_F(DonorTest, ItsOwnRestartOrPauseIsNoSilenceOfAHost) {
+  fill(0, 1, 0, 1);
+  run_for(wire::kHostAwayAfter);
+  nodes[0]->restart();
+  run_for(1s);
+  EXPECT_FALSE(nodes[0]->donor.forget_host(caller, now));
+  now += 1h;
+  EXPECT_FALSE(nodes[0]->donor.forget_host(caller, now));
+  run_for(wire::kHostAwayAfter - 1s);
+  EXPECT_FALSE(nodes[0]->donor.forget_host(caller, now));
+  run_for(1s);
+  EXPECT_TRUE(nodes[0]->donor.forget_host(caller, now));
 }
 
 TEST_F(DonorTest, AHostCannotReadOrFreeAnothersCopies) {

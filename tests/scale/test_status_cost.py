@@ -15,7 +15,7 @@ def fleet():
 
 
 def heartbeats_around(fleet, *command):
-    """It takes a status to count them, so this includes up to two of those, and the hosts' routine heartbeats."""
+    """It takes a status to count them, so this includes about one of those, and the hosts' routine heartbeats."""
     def count():
         status = fleet.wait_for(lambda status: all("counters" in donor for donor in status["donors"]))
         return sum(donor["counters"]["host_heartbeats"] for donor in status["donors"])
@@ -25,17 +25,17 @@ def heartbeats_around(fleet, *command):
     return count() - before
 
 
-def test_status_costs_each_host_a_few_heartbeats_but_what_cannot_be_undone_is_proven(fleet):
-    wait_until(lambda: heartbeats_around(fleet, "status") <= 3 * SAMPLED * HOSTS < DONORS * HOSTS)
+def test_a_question_about_a_run_costs_each_host_a_few_heartbeats_but_whatever_speaks_of_copies_is_proven(fleet):
+    proof = DONORS * HOSTS
+    wait_until(lambda: heartbeats_around(fleet, "explain", "nothing") <= proof + 2 * SAMPLED * HOSTS < 2 * proof)
     # Each is refused or changes nothing. A busy machine may hide a donor from a host, which then does not wait for it.
-    for command in ["ok-to-stop", "donor0"], ["drain", "donor0", "--cancel"], ["forget", "donor0"]:
-        wait_until(lambda: all(heartbeats_around(fleet, *command) >= DONORS * HOSTS for _ in range(3)))
+    for command in ["status"], ["ok-to-stop", "donor0"], ["drain", "donor0", "--cancel"], ["forget", "donor0"]:
+        wait_until(lambda: all(heartbeats_around(fleet, *command) > proof + 2 * SAMPLED * HOSTS for _ in range(3)))
 
 
 def test_the_first_status_after_a_death_counts_no_copy_on_that_donor(fleet):
     with Program(fleet.socket(0), {"limit": "4M"}, "scan", size="16M", rate=1) as program:
         await_warm([program])
-        # The next status would not sample this one.
         victim = wait_until(lambda: next((view["name"] for view in fleet.node("host0")["donors"]
                                           if view["copies"] > 0 and view["age_seconds"] == 0), None))
         fleet.kill(victim)

@@ -3,29 +3,39 @@
 
 #include "cli/commands/commands.h"
 #include "cli/fleet/fleet.h"
+#include "cli/fleet/unknowns.h"
 #include "cli/terminal.h"
 #include "net/address.h"
 
 namespace farfence::cli {
 namespace {
 
-// By address and by identity, since a host may know a donor at another address.
-Result<Json> donors_named(const Survey& survey, const std::string& names) {
-  Json named = Json::array();
-  const auto add = [&](const Node& donor) {
-    named.push_back(net::to_string(donor.address));
-    if (donor.status) named.push_back(donor.status->at("identity"));
-  };
+// A silent donor's domain is not known. Hosts count it as lost unless they hear it, and then it is unknown.
+Result<std::set<Address>> donors_named(const Survey& survey, const std::string& names) {
+  std::set<Address> named;
   for (const std::string& name : std::vector<std::string>(absl::StrSplit(names, ','))) {
-    const size_t before = named.size();
+    std::set<Address> bearers;
     for (const Node& donor : survey.donors) {
-      if (donor.status && donor.status->at("failure_domain") == admin::as_sent(name)) add(donor);
+      if (donor.status && donor.status->at("failure_domain") == admin::as_sent(name))
+        bearers.insert(donor.address);
     }
-    const auto donor = find_node(survey.donors, name, "donor or failure domain");
-    if (donor) add(**donor);
-    if (named.size() == before) return fail("{}", donor.error());
+    const auto donor = find_node(survey.donors, name, "donor, or failure domain of a donor that answers,");
+    if (donor) bearers.insert((*donor)->address);
+    if (bearers.empty()) return fail("{}", donor.error());
+    named.merge(bearers);
   }
   return named;
+}
+
+// By address and by identity, since a host may know a donor at another address.
+Json question_about(const Survey& survey, const std::set<Address>& donors) {
+  Json named = Json::array();
+  for (const Node& donor : survey.donors) {
+    if (!donors.contains(donor.address)) continue;
+    named.push_back(net::to_string(donor.address));
+    if (donor.status) named.push_back(donor.status->at("identity"));
+  }
+  return {{"command", "at-risk"}, {"donors", named}};
 }
 
 Result<int> at_risk(const Invocation& call) {
@@ -38,28 +48,33 @@ Result<int> at_risk(const Invocation& call) {
 
   Json processes = Json::array();
   std::vector<std::string> silent;
-  for (const Node& host : survey.hosts) {
-    const auto reply =
-        host.status ? fleet->ask(host, {{"command", "at-risk"}, {"donors", *donors}}) : host.status;
-    if (reply) {
-      std::ranges::copy(reply->at("processes"), std::back_inserter(processes));
-    } else {
+  std::vector<std::string> unknown = unknown_nodes(survey, *donors);
+  const auto replies = fleet->ask_all(survey.hosts, question_about(survey, *donors));
+  for (auto next = replies.begin(); const Node& host : survey.hosts) {
+    const Result<Json>& reply = *next++;
+    if (!reply) {
       silent.push_back(host.name);
+      if (host.status) unknown.push_back(fmt::format("{} did not say: {}", host.name, reply.error()));
+      continue;
     }
+    std::ranges::copy(reply->at("processes"), std::back_inserter(processes));
+    if (!counts_only_checked_copies(host) && count_of(host, "single_copy_bytes") != 0)
+      unknown.push_back(host.name + " is of a release that cannot tell while it repairs or checks copies");
   }
   if (call.settings.flag("json")) {
-    print_json({{"processes", processes}, {"silent_hosts", silent}});
+    print_json({{"processes", processes}, {"silent_hosts", silent}, {"unknown", unknown}});
   } else {
-    say(processes.empty() ? "No process on the hosts that answer would lose pages."
-                          : "These processes would lose pages.");
+    say(!processes.empty() ? "These processes could lose pages."
+        : unknown.empty()  ? "No process would lose pages."
+                           : "It is not known whether a process would lose pages.");
     Table table({"RUN", "HOST", "PID", "FAR MEMORY"}, 2);
     for (const Json& process : processes)
       table.add(
           {process.at("name"), process.at("host"), process.at("pid").dump(), size_of(process, "bytes")});
     table.print();
-    if (!silent.empty()) complain("no answer from " + some_of(silent));
+    for (const std::string& cause : unknown) complain(cause);
   }
-  return processes.empty() && silent.empty() ? 0 : kExitFailure;
+  return processes.empty() && unknown.empty() ? 0 : kExitFailure;
 }
 
 }  // namespace

@@ -130,8 +130,7 @@ Result<int> doctor(const Invocation& call) {
   record("userfaultfd", check_userfaultfd().and_then(host::try_out_kernel).map([] {
     return std::string("this user can start a host");
   }));
-  const auto survey =
-      Fleet::open(call.settings).map([](Fleet fleet) { return fleet.survey(Freshness::recent); });
+  const auto survey = Fleet::open(call.settings).map([](Fleet fleet) { return fleet.survey(); });
   record("fleet", survey.and_then(check_fleet));
   if (survey) record("stores", describe_stores(*survey));
   record("paging", check_paging(call.settings));

@@ -19,6 +19,9 @@
 namespace farfence::cli {
 namespace {
 
+// A survey has two or three rounds, and Prometheus waits for 10 s. A stuck node must not hide the others.
+constexpr Duration kLongestStatus = 1500ms;
+
 // Surveys the fleet at each scrape.
 class FleetCollector {
  public:
@@ -37,7 +40,7 @@ class FleetCollector {
 
   std::string survey() {
     const std::scoped_lock lock(mutex_);
-    Json report = report_on(fleet_.survey(Freshness::recent));
+    Json report = report_on(fleet_.survey());
     named_runs_.rename_others(report);
     past_counts_.add_to(report);
     return prometheus::TextSerializer().Serialize(to_metrics(report));
@@ -59,6 +62,7 @@ class FleetCollector {
 Result<int> metrics(const Invocation& call) {
   auto fleet = Fleet::open(call.settings);
   FARFENCE_TRY(fleet);
+  if (!call.settings.flag("once")) fleet->limit_wait_for_status(kLongestStatus);
   FleetCollector collector(std::move(*fleet),
                            {call.settings.all("runs"), call.settings.get<uint64_t>("most-runs")});
   if (call.settings.flag("once")) {

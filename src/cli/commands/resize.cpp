@@ -29,8 +29,7 @@ Result<> check_room(Survey survey, const Node& donor, uint64_t bytes) {
   survey.donors.push_back(std::move(smaller));
   const auto objections = objections_to_draining(survey, survey.donors[index]);
   if (objections.empty()) return {};
-  return fail("cannot shrink {}: with the {} that it would keep, {}; add a donor first", donor.name,
-              format_size(bytes), fmt::join(objections, ", and "));
+  return fail("cannot shrink {} to {}: {}", donor.name, format_size(bytes), fmt::join(objections, "; "));
 }
 
 // Hosts may be granted memory until they hear of it. So it looks again after it has begun.
@@ -38,14 +37,7 @@ Result<> begin_shrinking(Fleet& fleet, const Survey& survey, const Node& donor, 
   FARFENCE_TRY(check_room(survey, donor, bytes));
   FARFENCE_TRY(set_size(fleet, donor, bytes));
   std::this_thread::sleep_for(kHeardWithin);
-  Survey latest = fleet.survey();
-  // The donors' loads now include the copies that are on the move.
-  for (Node& other : latest.donors) {
-    const auto before = std::ranges::find(survey.donors, other.address, &Node::address);
-    if (other.status && before != survey.donors.end())
-      other.status->at("committed_bytes") = count_of(*before, "committed_bytes");
-  }
-  Result<> room = check_room(std::move(latest), donor, bytes);
+  Result<> room = check_room(with_loads_of(survey, fleet.survey()), donor, bytes);
   if (!room) FARFENCE_TRY(set_size(fleet, donor, count_of(donor, "size_bytes")));
   return room;
 }
@@ -83,7 +75,7 @@ Result<int> resize(const Invocation& call) {
   const auto found = find_node(survey.donors, call.settings.get("DONOR"), "donor");
   FARFENCE_TRY(found);
   const Node& donor = **found;
-  if (!donor.status) return fail("{} is down: {}", donor.name, donor.status.error());
+  if (!donor.status) return fail("{} does not answer: {}", donor.name, donor.status.error());
   const bool takes_room =
       bytes < count_of(donor, "capacity_bytes") && donor.status->at("state") != "draining";
   FARFENCE_TRY(takes_room ? begin_shrinking(*fleet, survey, donor, bytes) : set_size(*fleet, donor, bytes));

@@ -52,9 +52,6 @@ std::string summary_of(const Survey& survey, const Json& report) {
 }
 
 void print_repairable_loss(const Json& report) {
-  if (report.at("unchecked_bytes") > 0)
-    say(fmt::format("Donors are still checking {}; stop none of them yet.",
-                    size_of(report, "unchecked_bytes")));
   const Json& loss = report.at("repairable_loss");
   if (loss == "domain") say("It can repair the loss of any one failure domain.");
   if (loss == "donor") say("It can repair the loss of any one donor, but not of every whole failure domain.");
@@ -182,7 +179,7 @@ void print_refusals(const Json& report) {
 Result<int> status(const Invocation& call) {
   auto fleet = Fleet::open(call.settings);
   FARFENCE_TRY(fleet);
-  const Survey survey = fleet->survey(Freshness::recent);
+  const Survey survey = fleet->survey();
   Json report = report_on(survey);
   report["repair"] = measure_repair(*fleet, survey);
   if (call.settings.flag("json")) {

@@ -74,11 +74,16 @@ void sort_by_name(std::vector<Node>& nodes) {
       nodes, [](const Node& a, const Node& b) { return strverscmp(a.name.c_str(), b.name.c_str()) < 0; });
 }
 
-Json status_request(Freshness freshness, const std::set<std::string>& doubted = {}) {
-  Json request{{"command", "status"}, {"doubted", doubted}};
-  if (freshness == Freshness::proven || admin::to_text(request).size() > admin::kMaxRequestBytes)
-    request.erase("doubted");
+Json status_request(Freshness freshness) {
+  Json request{{"command", "status"}};
+  if (freshness == Freshness::recent) request["doubted"] = Json::array();
   return request;
+}
+
+void discount_unchecked_copies(Node& host) {
+  if (!host.status || counts_only_checked_copies(host)) return;
+  (*host.status)["single_copy_bytes"] =
+      std::max(count_of(host, "single_copy_bytes"), count_of(host, "unchecked_bytes"));
 }
 
 }  // namespace
@@ -150,7 +155,6 @@ Survey Fleet::survey(Freshness freshness) {
     add_unknown(survey.hosts, "host", with_members(hosts, members, wire::Role::host));
     add_unknown(survey.donors, "donor", with_members(donors, members, wire::Role::donor));
   }
-  settle_doubts(survey);
   drop_forgotten(survey.hosts, wire::Role::host, members, hosts);
   drop_forgotten(survey.donors, wire::Role::donor, members, donors);
   account_for_owners(survey);
@@ -162,11 +166,6 @@ Survey Fleet::survey(Freshness freshness) {
   sort_by_name(survey.donors);
   sort_by_name(survey.ended_boots);
   return survey;
-}
-
-void Fleet::settle_doubts(Survey& survey) {
-  const Doubts doubts = doubts_in(survey);
-  ask_status(doubts.hosts, status_request(Freshness::recent, doubts.donors));
 }
 
 Result<std::vector<Node>> Fleet::chosen_hosts(const Settings& settings) {
@@ -199,13 +198,14 @@ void Fleet::ask_status(const std::vector<Node*>& nodes, const Json& request) {
     asked.push_back(node);
     addresses.push_back(node->address);
   }
-  auto replies = client_.ask_all(addresses, request);
+  auto replies = client_.ask_all(addresses, request, admin::Client::kPatience, longest_status_);
   for (size_t i = 0; i < asked.size(); ++i) {
     // A seed may be a mistake, and a node may take over the address of one that was retired.
     if (replies[i] && replies[i]->at("role") != asked[i]->role)
       replies[i] = fail("a {} answers there, not a {}", replies[i]->value("role", ""), asked[i]->role);
     if (replies[i]) asked[i]->name = replies[i]->at("name");
     asked[i]->status = std::move(replies[i]);
+    if (asked[i]->role == "host") discount_unchecked_copies(*asked[i]);
   }
 }
 

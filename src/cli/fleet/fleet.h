@@ -16,8 +16,8 @@ inline constexpr Option kHostOption{"host", Type::text,
 
 // How sure hosts must be of what they say about their donors.
 enum class Freshness {
-  recent,  // It may be a few seconds old, unless the donor's own answer, or its silence, casts doubt on it.
-  proven,  // Each hears every donor afresh. What cannot be undone needs that.
+  recent,  // It may be a few seconds old.
+  proven,  // Each hears every donor afresh. Whatever speaks of copies needs that.
 };
 
 class Fleet {
@@ -29,6 +29,9 @@ class Fleet {
   void add_seed(Address seed) { seeds_.addresses.push_back(seed); }
 
   [[nodiscard]] const std::filesystem::path& key_file() const { return keys_.file(); }
+
+  // A node that works on its status for so much longer than it might stay silent then counts as silent.
+  void limit_wait_for_status(Duration longest) { longest_status_ = longest; }
 
   // Finds every node, and asks it for its status. Silence is recorded, and is no error.
   Survey survey(Freshness freshness = Freshness::proven);
@@ -60,13 +63,13 @@ class Fleet {
 
   Survey first_nodes();
   void ask_status(const std::vector<Node*>& nodes, const Json& request);
-  void settle_doubts(Survey& survey);
 
   admin::Client client_;
   net::ClusterKeys keys_;
   Seeds seeds_;
   std::optional<LocalCluster> local_;
   Result<std::string> public_key_;  // The operator's.
+  Duration longest_status_ = admin::Client::kLongestCommand;
 };
 
 }  // namespace farfence::cli

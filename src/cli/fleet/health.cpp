@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "cli/fleet/keys_behind.h"
 #include "cli/fleet/objections.h"
+#include "cli/fleet/unknowns.h"
 #include "net/address.h"
 #include "wire/messages.h"
 
@@ -32,16 +33,6 @@ uint64_t unverified_bytes(const Survey& survey) {
 
 // Zero is a claim, which needs witnesses.
 Json null_if_unproven(uint64_t bytes, bool proven) { return bytes > 0 || proven ? Json(bytes) : Json(); }
-
-// Seeds that have just started do not know a host that joined while they were away. Nor do they
-// learn of it while they are cut off.
-bool know_every_host(std::vector<Node> donors) {
-  const bool all_answer = std::erase_if(donors, [](const Node& donor) { return !donor.status; }) == 0;
-  const auto has_listened = [](const Node& donor) {
-    return donor.status->value("uptime_seconds", 0.0) >= to_seconds(wire::kHostAwayAfter);
-  };
-  return failure_domains_of(donors) >= 2 || (all_answer && std::ranges::any_of(donors, has_listened));
-}
 
 Json totals_of(const Survey& survey) {
   const bool a_donor_silent = !silent_among(survey.donors).empty();
@@ -105,12 +96,20 @@ void check_pages(const Survey& survey, Problems& problems) {
   }
   if (const uint64_t single = total_of(survey.hosts, "single_copy_bytes"); single > 0) {
     problems.push_back(
-        {"SINGLE_COPY", "warn", format_size(single) + " lacks two live copies",
+        {"SINGLE_COPY", "warn", format_size(single) + " is not known to have two live copies",
          silent_among(survey.donors).size() < kLeastCopies
              ? "Another donor failure could lose it."
              : "Some may have none: `farfence at-risk` with the donors that are down names those runs.",
          "Stop no other donor. If repair makes no progress, bring a donor back or add one."});
   }
+}
+
+void check_unchecked_copies(const Survey& survey, Problems& problems) {
+  const uint64_t unchecked = total_of(survey.hosts, "unchecked_bytes");
+  if (unchecked == 0) return;
+  problems.push_back({"COPIES_UNCHECKED", "warn", "donors are still checking " + format_size(unchecked),
+                      "A copy may be damaged, as after a restart. It does not count until it is checked.",
+                      "Stop no donor yet. This passes by itself."});
 }
 
 void check_third_copies(const Survey& survey, Problems& problems) {
@@ -476,6 +475,7 @@ Problems problems_in(const Survey& survey) {
   Problems problems;
   check_pages(survey, problems);
   check_third_copies(survey, problems);
+  check_unchecked_copies(survey, problems);
   check_hosts(survey, problems);
   check_refused_hosts(survey, problems);
   check_ended_boots(survey, problems);

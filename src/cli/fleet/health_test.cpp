@@ -71,22 +71,6 @@ TEST_F(Health, AllIsWell) {
   EXPECT_TRUE(objections_to_stopping(survey, survey.donors[0]).empty());
 }
 
-TEST_F(Health, AHostIsAskedAgainOnlyIfADonorHasChangedSinceItsOldWord) {
-  for (size_t index = 0; index < 3; ++index) {
-    donor(index)["uptime_seconds"] = 100;
-    host()["donors"][index]["age_seconds"] = 1.5;
-  }
-  EXPECT_TRUE(doubts_in(survey).hosts.empty());
-  survey.donors[0].status = fail("no answer");
-  donor(1)["uptime_seconds"] = 1;
-  donor(2)["state"] = "draining";
-  EXPECT_EQ(doubts_in(survey).hosts, std::vector{survey.hosts.data()});
-  EXPECT_EQ(doubts_in(survey).donors.size(), 3);
-  host()["donors"][0]["state"] = "down";
-  host()["donors"][1]["age_seconds"] = 0;
-  EXPECT_EQ(doubts_in(survey).donors, std::set<std::string>{"127.0.0.1:3"});
-}
-
 TEST_F(Health, AFleetIsTooFullOnceTheOthersCouldNotTakeADonorsCopies) {
   host()["committed_bytes"] = 10 * kExtentBytes;
   EXPECT_EQ(verdict(), "ok");
@@ -141,6 +125,24 @@ TEST_F(Health, OfTwoSilentOwnersWithOneAddressTheLaterIsTheHostThere) {
   EXPECT_EQ(bytes_kept_for(survey, survey.hosts[1]), kExtentBytes);
 }
 
+TEST_F(Health, RestartedDonorsPlaceNamesakesByTheirIdentities) {
+  const Address first = survey.hosts[0].address;
+  const Address second{net::kLoopbackIp, 10};
+  survey.hosts = {{"h", first, fail("no answer")}, {"h", second, fail("no answer")}};
+  survey.donors.erase(survey.donors.begin() + 1, survey.donors.end());
+  donor(0)["hosts"].clear();
+  for (const auto& [identity, address] : {std::pair("01", second), std::pair("02", first)}) {
+    donor(0)["hosts"].push_back(
+        {{"name", "h"}, {"identity", identity}, {"address", nullptr}, {"seconds_since_heard", nullptr}});
+    donor(0)["members"].push_back({{"role", "host"},
+                                   {"identity", identity},
+                                   {"address", net::to_string(address)},
+                                   {"forgotten", false}});
+  }
+  account_for_owners(survey);
+  EXPECT_EQ(silent_among(survey.hosts), (std::vector<std::string>{"h@02", "h@01"}));
+}
+
 TEST_F(Health, WhatNobodyCanVouchForIsNotZero) {
   EXPECT_EQ(report_on(survey).at("lost_bytes"), 0);
   survey.hosts[0].status = fail("no answer");
@@ -176,6 +178,7 @@ TEST_F(Health, NoDonorMayStopWhileCopiesAreUnchecked) {
   EXPECT_TRUE(objections_to_stopping(survey, survey.donors[0]).empty());
   host()["unchecked_bytes"] = kExtentBytes;
   EXPECT_EQ(objections_to_stopping(survey, survey.donors[0]).size(), 1);
+  EXPECT_EQ(verdict(), "warn COPIES_UNCHECKED");
 }
 
 TEST_F(Health, ARefusalIsAProblemForAMinute) {

@@ -4,21 +4,18 @@
 
 #include "base/geometry.h"
 #include "base/units.h"
+#include "cli/fleet/unknowns.h"
 #include "wire/heartbeat.h"
 
 namespace farfence::cli {
 namespace {
 
-void object_to_silent_hosts(const Survey& survey, std::vector<std::string>& objections) {
-  if (no_seed_answers(survey)) objections.emplace_back("no seed answers, so no host could be asked");
-  if (const auto silent = silent_among(survey.hosts); !silent.empty()) {
-    objections.push_back("these hosts do not answer, and may depend on it: " + some_of(silent));
-  }
-  if (!survey.ended_boots.empty()) objections.push_back(hint_at_ended_boots(survey));
+// To stop such a donor takes nothing from any host.
+bool is_down(const Survey& survey, const Node& donor) {
+  return !donor.status && hosts_that_hear(survey, donor).empty();
 }
 
 void object_to_sole_copies(const Survey& survey, const Node& donor, std::vector<std::string>& objections) {
-  object_to_silent_hosts(survey, objections);
   if (const uint64_t sole = testimony(survey.hosts, "donors", donor, "sole_copies"); sole > 0) {
     objections.push_back(fmt::format("{} is not known to have a complete live copy elsewhere",
                                      format_size(sole * kExtentBytes)));
@@ -205,7 +202,7 @@ std::optional<std::string> why_no_third_copies(const Survey& survey) {
 
 std::vector<std::string> objections_for_third_copies(const Survey& survey, const Node& donor) {
   std::vector<std::string> objections;
-  if (!donor.status) return objections;
+  if (is_down(survey, donor)) return objections;
   object_to_lack_of_room(survey, donor, kMostCopies, objections);
   if (const uint64_t missing = total_of(survey.hosts, "missing_third_bytes"); missing > 0)
     objections.push_back(format_size(missing) + " still lacks its third copy");
@@ -213,30 +210,51 @@ std::vector<std::string> objections_for_third_copies(const Survey& survey, const
 }
 
 std::vector<std::string> objections_to_stopping(const Survey& survey, const Node& donor) {
-  std::vector<std::string> objections;
+  std::vector<std::string> objections = unknown_nodes(survey, {donor.address});
   object_to_sole_copies(survey, donor, objections);
   object_to_ailing_partners(survey, donor, objections);
   object_to_lack_of_room(survey, donor, kLeastCopies, objections);
   if (objections.empty()) object_to_misplaced_room(survey, donor, objections);
-  const uint64_t single = total_of(survey.hosts, "single_copy_bytes");
-  if (single > 0 && donor.status) objections.push_back(format_size(single) + " is still being repaired");
-  if (const uint64_t unchecked = total_of(survey.hosts, "unchecked_bytes"); unchecked > 0 && donor.status)
+  if (is_down(survey, donor)) return objections;
+  const uint64_t unchecked = total_of(survey.hosts, "unchecked_bytes");
+  if (const uint64_t single = total_of(survey.hosts, "single_copy_bytes"); single > unchecked)
+    objections.push_back(format_size(single) + " is still being repaired");
+  if (unchecked > 0)
     objections.push_back(format_size(unchecked) + " is still being checked, as it is after a restart");
   return objections;
 }
 
 std::vector<std::string> objections_to_draining(const Survey& survey, const Node& donor) {
-  std::vector<std::string> objections;
+  std::vector<std::string> objections = unknown_nodes(survey, {donor.address});
+  if (!objections.empty()) return objections;
   for (size_t copies = kLeastCopies; copies <= kMostCopies && objections.empty(); ++copies)
     object_to_lack_of_room(survey, donor, copies, objections);
   if (objections.empty()) object_to_spending_repair_room(survey, donor, objections);
-  if (!objections.empty() && !survey.ended_boots.empty()) objections.push_back(hint_at_ended_boots(survey));
+  if (!objections.empty()) objections.emplace_back("add a donor first");
   return objections;
+}
+
+Survey with_loads_of(const Survey& earlier, Survey survey) {
+  for (Node& donor : survey.donors) {
+    const auto before = std::ranges::find(earlier.donors, donor.address, &Node::address);
+    if (donor.status && before != earlier.donors.end())
+      donor.status->at("committed_bytes") = count_of(*before, "committed_bytes");
+  }
+  return survey;
+}
+
+std::optional<std::string> sign_of_life(const Survey& survey, const Node& node) {
+  if (node.status || node.local_pid) return node.name + " is running";
+  const auto hosts = node.role == "donor" ? hosts_that_hear(survey, node) : std::vector<std::string>();
+  if (hosts.empty()) return std::nullopt;
+  return fmt::format("{} does not answer here, but is running, and is heard by {}", node.name,
+                     some_of(hosts));
 }
 
 std::vector<std::string> objections_to_forgetting(const Survey& survey, const Node& node, bool is_host) {
   std::vector<std::string> objections;
   if (!is_host) {
+    objections = unknown_hosts(survey, {node.address});
     object_to_sole_copies(survey, node, objections);
     return objections;
   }

@@ -1,4 +1,4 @@
-// Whether a node may be taken out. A host that does not answer may depend on any donor. The node
+// Whether a node may be taken out. Whatever is unknown is an objection: see unknowns.h. The node
 // must be one of the survey's own.
 #pragma once
 
@@ -26,6 +26,10 @@ std::vector<std::string> objections_for_third_copies(const Survey& survey, const
 std::vector<std::string> objections_to_stopping(const Survey& survey, const Node& donor);
 // Why the other donors cannot take over the copies of `donor`.
 std::vector<std::string> objections_to_draining(const Survey& survey, const Node& donor);
+// For a second look, once copies have begun to move. The donors' loads would count those twice.
+Survey with_loads_of(const Survey& earlier, Survey survey);
+// Why `node` is not even to be forgotten by force.
+std::optional<std::string> sign_of_life(const Survey& survey, const Node& node);
 // Why forgetting `node`, a host or a donor, could destroy pages that a program still needs.
 std::vector<std::string> objections_to_forgetting(const Survey& survey, const Node& node, bool is_host);
 

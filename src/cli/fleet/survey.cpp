@@ -25,10 +25,19 @@ std::vector<const Json*> owners_latest_first(const Survey& survey) {
   return owners;
 }
 
-// A restarted donor has no address for a host that has not called since.
-bool is_seen_at(const Json& owner, const Node& host) {
-  const Json& address = owner.at("address");
-  return address.is_null() ? owner.at("name") == host.name : address == net::to_string(host.address);
+// By identity. A restarted donor has no address for a host that has not called since, but the members have.
+std::map<std::string, std::set<std::string>> addresses_of_hosts(const Survey& survey) {
+  std::map<std::string, std::set<std::string>> addresses;
+  for (const Node& donor : survey.donors) {
+    for (const Json& owner : list_of(donor, "hosts")) {
+      if (!owner.at("address").is_null()) addresses[owner.at("identity")].insert(owner.at("address"));
+    }
+    for (const Json& member : list_of(donor, "members")) {
+      if (member.at("role") == "host" && member.at("forgotten") == false)
+        addresses[member.at("identity")].insert(member.at("address"));
+    }
+  }
+  return addresses;
 }
 
 // A host that runs keeps its plain name.
@@ -39,14 +48,6 @@ void tell_namesakes_apart(std::vector<Node>& hosts) {
     if (host.status || host.local_pid || host.identity.empty()) continue;
     if (host.name.empty() || bearers[host.name] > 1) host.name += "@" + host.identity;
   }
-}
-
-bool is_outdated(const Json& view, const Node& donor) {
-  constexpr double kSecondsBetweenAnswers = 2;  // The donor may have given its uptime that much later.
-  const double age = view.value("age_seconds", 0.0);
-  if (age == 0 || view.at("state") == "down") return false;
-  return !donor.status || donor.status->at("state") != view.at("state") ||
-         donor.status->at("uptime_seconds") < age + kSecondsBetweenAnswers;
 }
 
 }  // namespace
@@ -73,6 +74,7 @@ uint64_t testimony(const std::vector<Node>& witnesses, const char* list, const N
 
 void account_for_owners(Survey& survey) {
   std::vector<Node>& hosts = survey.hosts;
+  auto addresses = addresses_of_hosts(survey);
   std::set<std::string> known;
   for (Node& host : hosts) {
     if (host.status) known.insert(host.identity = host.status->at("identity"));
@@ -89,8 +91,11 @@ void account_for_owners(Survey& survey) {
       if (bytes_kept_for(survey, boot) != 0) survey.ended_boots.push_back(boot);
       continue;
     }
-    const auto there =
-        std::ranges::find_if(hosts, [&](const Node& host) { return is_seen_at(*owner, host); });
+    const auto there = std::ranges::find_if(hosts, [&](const Node& host) {
+      const std::string address = net::to_string(host.address);
+      const Json& heard_at = owner->at("address");
+      return heard_at.is_null() ? addresses[identity].contains(address) : heard_at == address;
+    });
     if (there != hosts.end() && there->identity.empty()) {
       there->identity = identity;
       if (!there->local_pid) there->name = owner->at("name");
@@ -100,6 +105,7 @@ void account_for_owners(Survey& survey) {
     hosts.push_back(
         {.name = owner->at("name"), .status = fail("{}", cause), .identity = identity, .role = "host"});
   }
+  for (Node& host : hosts) host.seen_at = addresses[host.identity];
   tell_namesakes_apart(hosts);
 }
 
@@ -153,23 +159,6 @@ std::optional<std::string> Views::ailment_of(const Node& donor) const {
   }
   if (hosts.empty()) return std::nullopt;
   return fmt::format("{} is {} (seen from {})", donor.name, ailment, some_of(hosts));
-}
-
-Doubts doubts_in(Survey& survey) {
-  std::map<std::string, const Node*> donors;
-  for (const Node& donor : survey.donors) donors[net::to_string(donor.address)] = &donor;
-  Doubts doubts;
-  for (Node& host : survey.hosts) {
-    bool doubted = false;
-    for (const Json& view : list_of(host, "donors")) {
-      const auto donor = donors.find(view.at("address"));
-      if (donor == donors.end() || !is_outdated(view, *donor->second)) continue;
-      doubts.donors.insert(donor->first);
-      doubted = true;
-    }
-    if (doubted) doubts.hosts.push_back(&host);
-  }
-  return doubts;
 }
 
 std::vector<Node> accepting_donors(const Survey& survey, const Node* except) {

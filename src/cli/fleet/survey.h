@@ -24,6 +24,7 @@ struct Node {
   std::optional<int> local_pid;  // Known for a running node of a local cluster, even if it is silent.
   std::string identity;          // A host's, under which donors keep its pages. Empty if nobody knows it.
   std::string role;              // "host" or "donor". A node of the other kind at its address does not count.
+  std::set<std::string> seen_at;  // Every address that some node ties to a host's identity.
 };
 
 struct Survey {
@@ -65,6 +66,10 @@ inline bool any_answers(const std::vector<Node>& nodes) { return silent_among(no
 inline bool no_seed_answers(const Survey& survey) {
   return survey.hosts.empty() && !any_answers(survey.donors);
 }
+// A host of 0.6.0 may take an empty or unchecked copy for one that holds pages.
+inline bool counts_only_checked_copies(const Node& host) {
+  return host.status->value("counts_only_checked_copies", false);
+}
 // What `host` says of `donor`. Empty if it has never heard it.
 Json view_from(const Node& host, const Node& donor);
 
@@ -84,14 +89,6 @@ class Views {
  private:
   std::map<std::string, OfDonor> by_address_;
 };
-
-// Hosts that rely on an old word from a donor which has since fallen silent, restarted, or begun or ended a
-// drain, and those donors' addresses.
-struct Doubts {
-  std::vector<Node*> hosts;
-  std::set<std::string> donors;
-};
-Doubts doubts_in(Survey& survey);
 
 // The donors that take new copies, leaving out `except`.
 std::vector<Node> accepting_donors(const Survey& survey, const Node* except = nullptr);

@@ -130,9 +130,29 @@ auto survey(std::span<const std::shared_ptr<ServedProcess>> processes, Cache& ca
   return reports;
 }
 
-void add_to(PartitionReport& total, PartitionReport& report, bool donors_heard) {
-  if (!donors_heard) report.single_copy_extents = report.committed_extents;  // None is known to have two.
+// The one judgement of where pages are, for every answer to an operator. An extent is held only by the donors
+// that are up, and whose copies are complete and checked.
+uint64_t extents_in_fewer_domains(size_t least, const PartitionReport& report,
+                                  std::span<const DonorReport> donors) {
+  uint64_t extents = 0;
+  for (const auto& [holders, count] : report.extents_by_holders) {
+    std::set<uint32_t> domains;
+    for (const DonorIndex holder : holders) {
+      if (holder < donors.size() && donors[holder].view.up()) domains.insert(donors[holder].view.domain);
+    }
+    if (domains.size() < least) extents += count;
+  }
+  return extents;
+}
+
+void add_to(PartitionReport& total, PartitionReport& report, std::span<const DonorReport> donors,
+            bool donors_heard) {
+  if (report.single_copy_extents != 0) total.shortage = std::max(total.shortage, report.shortage);
+  report.single_copy_extents =
+      donors_heard ? extents_in_fewer_domains(kLeastCopies, report, donors) : report.committed_extents;
   if (!donors_heard) report.missing_third_extents = report.three_copy_extents;
+  if (donors_heard && report.three_copy_extents != 0)
+    report.missing_third_extents = extents_in_fewer_domains(kMostCopies, report, donors);
   total.three_copy_extents += report.three_copy_extents;
   total.missing_third_extents += report.missing_third_extents;
   total.committed_extents += report.committed_extents;
@@ -142,7 +162,6 @@ void add_to(PartitionReport& total, PartitionReport& report, bool donors_heard) 
   total.pages_in_doubt |= report.pages_in_doubt;
   total.reads_blocked |= report.reads_blocked;
   total.lost_pages += report.lost_pages;
-  if (report.single_copy_extents != 0) total.shortage = std::max(total.shortage, report.shortage);
   for (const auto& [donor, count] : report.sole_copies) total.sole_copies[donor] += count;
 }
 
@@ -246,11 +265,13 @@ Json Commands::status(const Json& request) const {
   const auto unasked = request.contains("doubted") ? donors_to_spare(fleet_.report(), request["doubted"])
                                                    : std::set<DonorIndex>();
   const bool donors_heard = hear_from_donors(unasked);
+  const std::vector<DonorReport> donors = fleet_.report();
   Json status{{"name", options_.name},
               {"role", "host"},
               {"release", kRelease},
               {"identity", net::identity_of(id_)},
               {"pid", getpid()},
+              {"counts_only_checked_copies", true},
               {"cache_bytes", cache_.bytes()},
               {"link_bytes_per_second", static_cast<uint64_t>(caller_.gauge().rate())},
               {"marks_work", caller_.gauge().marks().marks_work()},
@@ -263,7 +284,7 @@ Json Commands::status(const Json& request) const {
   status["ended"] = describe(census.ended);
   PartitionReport total;
   for (auto& [process, report] : survey(census.living, cache_)) {
-    add_to(total, report, donors_heard);
+    add_to(total, report, donors, donors_heard);
     const Run& run = *process->origin().run;
     Json& entry = status["partitions"].emplace_back(describe(report));
     entry["name"] = runs_.spec_of(run).name.view();
@@ -279,7 +300,7 @@ Json Commands::status(const Json& request) const {
   }
   for (const auto& child : processes_.newborn()) {
     PartitionReport report = child->report();
-    add_to(total, report, donors_heard);
+    add_to(total, report, donors, donors_heard);
   }
   status["committed_bytes"] = total.committed_extents * kExtentBytes;
   status["single_copy_bytes"] = total.single_copy_extents * kExtentBytes;
@@ -287,7 +308,6 @@ Json Commands::status(const Json& request) const {
   status["missing_third_bytes"] = total.missing_third_extents * kExtentBytes;
   status["unchecked_bytes"] = total.unchecked_extents * kExtentBytes;
   status["lost_bytes"] = total.lost_pages * kPageBytes;
-  const std::vector<DonorReport> donors = fleet_.report();
   status["blocked_reason"] = why_blocked(total, donors, fleet_.copies.may_have_unknown_donors());
   if (access(options_.socket_path.c_str(), F_OK) != 0)
     status["blocked_reason"] = "its socket has been removed, so no program can start until it is restarted";
@@ -335,20 +355,22 @@ Json Commands::explain(const Run& run) const {
 
 // A donor is named by its address or its identity. Those that are out of reach count as lost too.
 Json Commands::at_risk(const std::set<std::string>& named) const {
-  std::ignore = hear_from_donors();
-  const std::vector<DonorReport> donors = fleet_.report();
-  const auto survives = [&](DonorIndex index) {
-    return index < donors.size() && donors[index].view.up() &&
-           !named.contains(net::to_string(donors[index].view.address)) &&
-           !named.contains(fmt::format("{:016x}", donors[index].identity));
-  };
+  if (!hear_from_donors()) return admin::error("it could not hear its donors in time");
+  std::vector<DonorReport> donors = fleet_.report();
+  for (DonorReport& donor : donors) {
+    if (named.contains(net::to_string(donor.view.address)) ||
+        named.contains(fmt::format("{:016x}", donor.identity)))
+      donor.view.health = Health::down;
+  }
+  // The children first, so that one which adopts its partition meanwhile is not missed.
+  const auto children = processes_.newborn();
+  auto processes = processes_.census().living;
+  for (const auto& child : children) {
+    if (std::ranges::count(processes, child) == 0) processes.push_back(child);
+  }
   Json hit = Json::array();
-  const Processes::Census census = processes_.census();
-  for (const auto& process : census.living) {
-    uint64_t extents = 0;
-    const PartitionReport report = process->report();
-    for (const auto& [holders, count] : report.extents_by_donors)
-      extents += std::ranges::any_of(holders, survives) ? 0 : count;
+  for (const auto& process : processes) {
+    const uint64_t extents = extents_in_fewer_domains(1, process->report(), donors);
     if (extents == 0) continue;
     hit.push_back({{"name", runs_.spec_of(*process->origin().run).name.view()},
                    {"host", options_.name},

@@ -465,6 +465,7 @@ PartitionReport Partition::report() {
     report.unchecked_extents += totals.unchecked;
     report.sourceless_extents += totals.sourceless;
     for (const auto& [donor, count] : totals.sole_copies) report.sole_copies[donor] += count;
+    for (const auto& [holders, count] : totals.by_holders) report.extents_by_holders[holders] += count;
   };
   add_risks(map.totals());
   if (Snapshot* snapshot = calls_.snapshot()) add_risks(snapshot->clone_totals());

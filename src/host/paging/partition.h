@@ -37,6 +37,7 @@ struct PartitionReport {
   bool pages_in_doubt = false;                 // They are on no donor within reach, and are not proved lost.
   std::map<DonorIndex, uint64_t> sole_copies;  // Extents short of copies that depend on this donor.
   std::map<DonorSet, uint64_t> extents_by_donors;
+  std::map<DonorSet, uint64_t> extents_by_holders;  // See ExtentTotals.
 };
 
 // One process's far memory: its frames, faults, write-backs and replicas. It shares no queue and no lock with

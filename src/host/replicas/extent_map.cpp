@@ -605,7 +605,20 @@ std::optional<Extent> ExtentMap::take_changed() {
 
 ExtentTotals ExtentMap::totals() const {
   ExtentTotals totals = totals_;
-  if (!walks_.empty()) totals.unchecked = totals.committed;  // The other counts may be behind.
+  if (walks_.empty()) return totals;
+  totals.unchecked = totals.committed;  // The other counts may be behind.
+  const auto is_in_doubt = [&](DonorIndex donor) {
+    return donor != kMaxDonors && std::ranges::any_of(walks_, [&](const Walk& walk) {
+             const DonorView& was = walk.before[donor];
+             return was.generation != view_[donor].generation || was.forged != view_[donor].forged;
+           });
+  };
+  for (const auto& [before, count] : std::exchange(totals.by_holders, {})) {
+    DonorSet holders = before;
+    std::ranges::replace_if(holders, is_in_doubt, DonorIndex{kMaxDonors});
+    std::ranges::sort(holders);
+    totals.by_holders[holders] += count;
+  }
   return totals;
 }
 
@@ -614,13 +627,14 @@ ExtentMap::Exposure ExtentMap::exposure_of(Extent extent) const {
   exposure.shared = exposure.committed && shared(extent);
   exposure.unchecked = exposure.committed && std::ranges::any_of(copies_up(extent), &Copy::unchecked);
   if (exposure.committed) exposure.donors = donors_of(extent);
+  if (exposure.committed) exposure.holders = holders_of(extent);
   exposure.missing_third = exposure.committed && wanted() > kLeastCopies && !whole(extent);
   if (exposure.committed && wanted() > kLeastCopies && !exposure.single) {
     const auto is_away = [&](const Copy& copy) { return !view_[copy.donor()].up(); };
     exposure.out_of_reach =
         std::ranges::count_if(copies(extent), is_away) + std::ranges::count_if(spares(extent), is_away);
   }
-  if (!exposure.single) return exposure;
+  if (!exposure.single && !exposure.unchecked) return exposure;
   exposure.sourceless = std::ranges::none_of(copies_up(extent), &Copy::complete);
   const Copies held = copies(extent);
   for (const Copy& copy : held) {
@@ -645,7 +659,18 @@ DonorSet ExtentMap::donors_of(Extent extent) const {
   return donors;
 }
 
+DonorSet ExtentMap::holders_of(Extent extent) const {
+  DonorSet holders;
+  std::ranges::transform(states()[extent].copies, holders.begin(), [](const Copy& copy) {
+    return copy.checked() ? copy.donor() : DonorIndex{kMaxDonors};
+  });
+  std::ranges::sort(holders);
+  return holders;
+}
+
 void ExtentMap::count(const Exposure& exposure, int sign) {
+  if (exposure.committed && (totals_.by_holders[exposure.holders] += sign) == 0)
+    totals_.by_holders.erase(exposure.holders);
   if (exposure.committed && (totals_.by_donors[exposure.donors] += sign) == 0)
     totals_.by_donors.erase(exposure.donors);
   totals_.committed += exposure.committed ? sign : 0;

@@ -41,7 +41,7 @@ using Copies = absl::InlinedVector<Copy, kMaxCopies>;
 [[nodiscard]] Copies all_but(Copies copies, wire::CopyId id);
 using CopyOfExtent = std::pair<Extent, wire::CopyId>;
 
-// The donors that an extent would be lost with, in order. Unused places hold kMaxDonors.
+// Some of an extent's donors, in order. Unused places hold kMaxDonors.
 using DonorSet = std::array<DonorIndex, kMaxCopies>;
 
 struct ExtentTotals {
@@ -53,6 +53,8 @@ struct ExtentTotals {
   uint64_t missing_third = 0;  // Should have three complete copies, and have fewer.
   std::map<DonorIndex, uint64_t> sole_copies;  // Those that are known to depend on this donor.
   std::map<DonorSet, uint64_t> by_donors;
+  // By the donors whose copies are complete and checked. No other is known to hold the extent's pages.
+  std::map<DonorSet, uint64_t> by_holders;
 };
 
 // Where one partition's extents are, judged against its own snapshot of the fleet.
@@ -198,6 +200,7 @@ class ExtentMap {
     uint8_t sole_count;
     std::array<DonorIndex, kMaxCopies> sole;
     DonorSet donors;
+    DonorSet holders;
   };
   struct State {
     std::array<Copy, kMaxCopies> copies;
@@ -230,6 +233,7 @@ class ExtentMap {
   void publish_best(Extent extent);
   [[nodiscard]] Exposure exposure_of(Extent extent) const;
   [[nodiscard]] DonorSet donors_of(Extent extent) const;
+  [[nodiscard]] DonorSet holders_of(Extent extent) const;
   void count(const Exposure& exposure, int sign);
   [[nodiscard]] bool may_have_lost_pages(Extent extent, const DonorView& was, const DonorView& is) const;
   [[nodiscard]] bool may_share_pages(Extent extent, uint64_t ticket) const;

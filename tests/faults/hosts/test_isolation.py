@@ -8,6 +8,7 @@ import socket
 import struct
 import subprocess
 
+from hosts.test_reboots import command_to_free_boots
 from local_cluster import FARFENCE, MiB, execute, farfence, flags, wait_until
 from record import Recorder
 from users import NOBODY, as_nobody
@@ -139,7 +140,7 @@ def test_a_host_that_takes_anothers_name_frees_none_of_its_extents(rig):
         rig.recorder(host=1).kill()
         rig.restart("host1", empty=True)
     rig.await_health()
-    rig.cli("free-ended-boots", "--force")
+    rig.cli(*command_to_free_boots(rig))
     rig.wait_for(lambda status: status["committed_bytes"] == 64 * MiB)
     rig.verify()
 

@@ -46,6 +46,11 @@ def stop_as_systemd_does(rig, system_state):
     os.kill(rig.pid("host0"), signal.SIGTERM)
 
 
+def command_to_free_boots(rig):
+    """As the list of ended boots advises it."""
+    return ["free-ended-boots", *rig.cli("free-ended-boots", check=False).stderr.split()[-3:]]
+
+
 def crash(rig, host=0):
     """With a program of 32 MiB. Returns the ended boot's name."""
     name = f"host{host}"
@@ -123,10 +128,10 @@ def test_one_command_frees_what_crashed_hosts_left(own_network, make_cluster):
     assert (status["ended_boot_bytes"], status["committed_bytes"]) == (64 * MiB, 192 * MiB)
 
     rig.pause("donor2")
-    assert "not told: donor2" in rig.cli("free-ended-boots", "--force").stderr
+    assert "not told: donor2" in rig.cli("free-ended-boots", "--force", "--boots", ",".join(boots)).stderr
     rig.resume("donor2")
     rig.status_of_all_donors()
-    rig.cli("free-ended-boots", "--force")
+    rig.cli("free-ended-boots", "--force", "--boots", ",".join(boots))
     rig.start_node("host2")
     rig.wait_for(lambda status: status["health"] == "ok" and status["committed_bytes"] == 64 * MiB)
     rig.verify()
@@ -142,7 +147,7 @@ def test_it_refuses_a_boot_that_donors_still_hear(rig):
     rig.wrap("host2", rig.with_new(KERNEL_BOOT))
     rig.add_host(cache="16M", listen="127.0.2.9:0", identity_dir=rig.image_of(first))
     rig.await_problem("ENDED_BOOTS")
-    command = rig.spawn([FARFENCE, "free-ended-boots", "--force", *rig._fleet_flags()], stderr=subprocess.STDOUT)
+    command = rig.spawn([FARFENCE, *command_to_free_boots(rig), *rig._fleet_flags()], stderr=subprocess.STDOUT)
     assert next_line(command).startswith("host1@")
     rig.resume(first)
     assert command.wait(PATIENCE) == 1 and "still hears" in command.stdout.read()

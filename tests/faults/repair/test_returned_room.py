@@ -1,5 +1,6 @@
 """Donors get back the room of whatever has ended, and of nothing else."""
 
+from hosts.test_reboots import command_to_free_boots
 from local_cluster import MiB
 
 
@@ -43,7 +44,7 @@ def test_a_host_keeps_its_extents_until_it_has_rebooted_and_an_operator_frees_th
     assert rig.status()["committed_bytes"] == 128 * MiB
     rig.start_node("host0", empty=True)
     assert rig.await_problem("ENDED_BOOTS")["ended_boot_bytes"] == 32 * MiB
-    rig.cli("free-ended-boots", "--force")
+    rig.cli(*command_to_free_boots(rig))
     await_committed(rig, 64 * MiB)
     rig.recorder(host=0)
     rig.verify()

@@ -226,14 +226,16 @@ def test_status_says_when_the_next_loss_could_not_be_repaired(make_rig):
 def test_a_second_drain_counts_the_copies_that_the_first_has_yet_to_move(make_rig):
     rig = make_rig(donors=5, donor_mib=96)
     rig.clean_recorder(size=104 * MiB)
-    rig.pause("host0")
+    rig.configure("donor0", link="100Mbit", inject_link="100Mbit")  # So that the drain takes seconds.
+    rig.restart("donor0")
+    rig.await_health()
     rig.cli("drain", "donor0", "--no-wait")
     assert "could repair the loss" in objection(rig, "drain", "donor1")
 
 
 def test_two_drains_that_begin_together_are_not_both_accepted(make_rig):
-    rig = make_rig(donors=3)
-    rig.kill("host0")  # Each command's survey waits for it, so neither sees the other's drain.
+    rig = make_rig(donors=4)
+    rig.kill("donor3")  # Each command's survey waits for it, so neither sees the other's drain.
     drains = [rig.spawn([FARFENCE, "drain", *rig._fleet_flags(), donor, "--no-wait"], stderr=subprocess.DEVNULL)
               for donor in rig.donors[:2]]
     accepted = [drain.wait(PATIENCE) for drain in drains].count(0)
@@ -287,7 +289,7 @@ def test_a_forgotten_host_that_returns_leaves_the_others_their_room_for_repair(m
     rig = make_rig(donors=3, hosts=2, donor_mib=96)
     assert next_line(rig.start([sys.executable, "-c", HOARDER])) == "refused"
     rig.kill("host0")
-    rig.restart(*rig.donors)  # So that `forget` need not wait for them to miss the host.
+    rig.restart(*rig.donors)
     rig.status_of_all_donors()
     rig.cli("forget", "host0", "--force")
     if "reboot" in when:
