@@ -101,6 +101,45 @@ TEST(Admin, OnlyAnOperatorWhoIsListedJustThenChangesAnything) {
   EXPECT_EQ(runs, 4);
 }
 
+TEST(Admin, AChangeIsMadeOnceAndNeverAfterALaterOne) {
+  ChangeOrder order;
+  const Instant now = Instant() + 1h;
+  const auto stamped = [&](uint64_t id) {
+    return Json{{"stamp", order.refuse(id, {{"stamp", 0}}, now).value_or(Json()).at("fresh_stamp")}};
+  };
+  const Json late = stamped(1);
+  EXPECT_FALSE(order.refuse(3, stamped(2), now));
+  EXPECT_TRUE(order.refuse(4, late, now));
+  EXPECT_TRUE(order.refuse(6, stamped(5), now + 1min));
+
+  const Json unstamped = Json::object();
+  for (uint64_t id = 100; id < 200; ++id) EXPECT_FALSE(order.refuse(id, unstamped, now));
+  EXPECT_TRUE(order.refuse(100, unstamped, now));
+}
+
+TEST(Admin, OperatorsWhoOvertakeEachOtherAreAllObeyedOnce) {
+  std::atomic<int> runs = 0;
+  const auto service = serve([&](const Json& request) {
+    EXPECT_NE(request.at("stamp"), 0);
+    return Json{{"runs", ++runs}};
+  });
+  std::vector<std::jthread> operators(8);
+  for (std::jthread& one : operators)
+    one = std::jthread(
+        [&] { EXPECT_TRUE(client().ask(service->address(), {{"command", "drain"}}, kEndless)); });
+  operators.clear();
+  EXPECT_EQ(runs, 8);
+}
+
+TEST(Admin, NoKindOfLineEndHidesAnOperator) {
+  const std::set keys{line_of(kOperator), line_of(Key{0, 2})};
+  for (const char* end : {"\n", "\r\n", "\r", "\xC2\x85", "\u2028"}) {
+    const std::string text =
+        fmt::format("# keys{0}{1} day{0}{2} night{0}", end, *keys.begin(), *keys.rbegin());
+    EXPECT_EQ(read_operators(operators_file(text)).value(), keys);
+  }
+}
+
 TEST(Admin, AnOperatorsFileReadsAsPeopleSaveIt) {
   const std::string line = line_of(kOperator);
   for (const std::string& text :

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "admin/operators.h"
 #include "net/waiter.h"
 #include "wire/codec.h"
 #include "wire/messages.h"
@@ -15,6 +16,7 @@ constexpr Duration kLongestPoll = 50ms;  // Of a node that says it is working.
 // A silent node is asked ever more slowly, or slices that are only queued would be sent many times over.
 constexpr int kRetriesInPatience = 6;
 constexpr Duration kStagger = 100us;  // Between nodes, so that their replies do not overflow the socket.
+constexpr int kMostStamps = 100;
 
 Result<Json> parse_reply(const std::string& text) {
   Json reply = Json::parse(text, nullptr, false);
@@ -27,18 +29,27 @@ Result<Json> parse_reply(const std::string& text) {
 // One request to one node.
 class Exchange {
  public:
-  Exchange(Address node, uint64_t id, Instant start, Duration patience, Duration longest)
-      : node_(node), id_(id), patience_(patience), longest_(longest), start_(start), next_send_(start) {}
+  Exchange(Address node, std::string request, uint64_t id, Instant start, Duration patience, Duration longest)
+      : node_(node),
+        request_(std::move(request)),
+        id_(id),
+        patience_(patience),
+        longest_(longest),
+        start_(start),
+        next_send_(start) {
+    if (request_.size() > kMaxRequestBytes) finish(fail("the request is too large"));
+  }
 
   // Sends or gives up if it is time to, and returns when to call again.
-  Instant advance(Sender& sender, Bytes request, Instant now) {
+  Instant advance(Sender& sender, Instant now) {
     if (outcome_) return kNever;
     if (now < next_send_) return next_send_;
     if (waited_ > patience_) return finish(fail("no answer"));
     if (now - start_ - patience_ > longest_) return finish(fail("it did not finish the command"));
     const wire::Header header{.kind = wire::Kind::admin, .id = id_};
     const Slice wanted{.offset = static_cast<uint32_t>(text_.size())};
-    sender.send(node_, Traffic::control, wire::Writer().put(header).put(wanted).bytes(), request);
+    sender.send(node_, Traffic::control, wire::Writer().put(header).put(wanted).bytes(),
+                std::as_bytes(std::span(request_)));
     next_send_ = now + retry_;
     waited_ += retry_;
     retry_ = std::min(2 * retry_, patience_ / kRetriesInPatience);
@@ -76,6 +87,7 @@ class Exchange {
   }
 
   Address node_;
+  std::string request_;
   uint64_t id_;
   Duration patience_;
   Duration longest_;
@@ -106,15 +118,37 @@ Result<Json> Client::ask(Address node, const Json& request, Duration patience, D
 
 std::vector<Result<Json>> Client::ask_all(std::span<const Address> nodes, const Json& request,
                                           Duration patience, Duration longest) {
-  const std::string text = to_text(request);
-  if (text.size() > kMaxRequestBytes)
-    return std::vector<Result<Json>>(nodes.size(), fail("the request is too large"));
+  std::vector<Question> questions;
+  for (const Address node : nodes) {
+    questions.push_back({node, request});
+    if (request.is_object() && !is_query(request)) questions.back().request["stamp"] = 0;
+  }
+  std::vector<Result<Json>> outcomes = exchange(questions, patience, longest);
+  for (int round = 0;; ++round) {
+    std::vector<size_t> places;
+    std::vector<Question> again;
+    for (size_t place = 0; place < outcomes.size(); ++place) {
+      if (!outcomes[place] || !outcomes[place]->contains("fresh_stamp")) continue;
+      places.push_back(place);
+      again.emplace_back(questions[place]).request["stamp"] = outcomes[place]->at("fresh_stamp");
+      outcomes[place] = fail("other commands kept overtaking this one");
+    }
+    if (again.empty() || round == kMostStamps) return outcomes;
+    auto replies = exchange(again, patience, longest);
+    for (size_t index = 0; index < places.size(); ++index)
+      outcomes[places[index]] = std::move(replies[index]);
+  }
+}
 
+std::vector<Result<Json>> Client::exchange(std::span<const Question> questions, Duration patience,
+                                           Duration longest) {
   const uint64_t first_id = next_id_;
   std::vector<Exchange> exchanges;
   Instant start = clock_now();
-  for (const Address node : nodes)
-    exchanges.emplace_back(node, next_id_++, std::exchange(start, start + kStagger), patience, longest);
+  for (const auto& [node, request] : questions) {
+    exchanges.emplace_back(node, to_text(request), next_id_++, std::exchange(start, start + kStagger),
+                           patience, longest);
+  }
 
   for (;;) {
     while (const auto reply = port_->receive()) {
@@ -127,7 +161,7 @@ std::vector<Result<Json>> Client::ask_all(std::span<const Address> nodes, const 
     const Instant now = clock_now();
     Instant wake = kNever;
     for (Exchange& exchange : exchanges) {
-      wake = std::min(wake, exchange.advance(*port_, std::as_bytes(std::span(text)), now));
+      wake = std::min(wake, exchange.advance(*port_, now));
     }
     if (wake == kNever) break;
     net::wait_readable({port_->fd()}, std::min(wake, port_->next_due()));

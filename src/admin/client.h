@@ -28,8 +28,16 @@ class Client {
                                     Duration patience = kPatience, Duration longest = kLongestCommand);
 
  private:
+  struct Question {
+    Address node;
+    Json request;
+  };
+
   Client(std::unique_ptr<net::Caller> caller, std::unique_ptr<net::CallerPort> port)
       : caller_(std::move(caller)), port_(std::move(port)) {}
+
+  std::vector<Result<Json>> exchange(std::span<const Question> questions, Duration patience,
+                                     Duration longest);
 
   std::unique_ptr<net::Caller> caller_;
   std::unique_ptr<net::CallerPort> port_;

@@ -1,6 +1,7 @@
 #include "admin/operators.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -38,9 +39,14 @@ Result<std::string> create_operator_key(const std::filesystem::path& path) {
 
 Result<std::set<std::string>> read_operators(const std::filesystem::path& path) {
   std::ifstream file(path);
+  std::string text;
+  for (std::string line; std::getline(file, line);) text += line + '\n';
+  if (!file.eof() && errno != ENOENT) return fail_errno("cannot read {}", path.string());
+  std::istringstream lines(
+      absl::StrReplaceAll(text, {{"\r\n", "\n"}, {"\r", "\n"}, {"\xC2\x85", "\n"}, {"\u2028", "\n"}}));
   std::set<std::string> keys;
   size_t number = 1;
-  for (std::string line; std::getline(file, line); ++number) {
+  for (std::string line; std::getline(lines, line); ++number) {
     if (line.starts_with(kByteOrderMark)) line.erase(0, kByteOrderMark.size());
     std::string word;
     std::istringstream(absl::AsciiStrToLower(line)) >> word;
@@ -51,7 +57,6 @@ Result<std::set<std::string>> read_operators(const std::filesystem::path& path) 
     }
     keys.insert(word);
   }
-  if (!file.eof() && errno != ENOENT) return fail_errno("cannot read {}", path.string());
   return keys;
 }
 

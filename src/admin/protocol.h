@@ -6,6 +6,11 @@
 //
 // The client pulls every slice and does all the retrying. The server runs a command once for each id, and
 // keeps its reply for a while, so the slices belong together.
+//
+// A command that changes anything takes two steps, so that a late datagram cannot undo a later command. It
+// bears a "stamp", at first zero. Unless that is a recent time of the node's, since its last change, the node
+// only replies
+// {"fresh_stamp": time}, and the client asks again with that.
 #pragma once
 
 #include <cstdint>

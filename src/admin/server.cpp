@@ -29,6 +29,12 @@ const std::string& text_of(const std::shared_future<std::string>& reply) try {
 
 }  // namespace
 
+Server::Server(Handler handler, net::ClusterKeys cluster_keys, const std::filesystem::path& operators_file)
+    : handler_(std::move(handler)),
+      cluster_keys_(std::move(cluster_keys)),
+      reread_cluster_keys_(cluster_keys_.file(), [keys = cluster_keys_] { return keys.reread(); }),
+      read_operators_(operators_file, [operators_file] { return read_operators(operators_file); }) {}
+
 void Server::answer(net::ListenerPort& port, const net::Request& request) {
   wire::Reader reader(request.message);
   const auto* asked = reader.take<wire::Header>();
@@ -69,58 +75,66 @@ const Server::Job* Server::find_or_start(const CallerId& caller, uint64_t id, co
   }
   try {
     require_room_for_thread();
-    jobs_.push_back({caller, id, std::async(std::launch::async, &Server::run, this, caller, text)});
+    jobs_.push_back({caller, id, std::async(std::launch::async, &Server::run, this, caller, id, text)});
   } catch (const std::system_error&) {
     std::promise<std::string> reply;  // Out of threads, perhaps for good. Other clients wait meanwhile.
-    reply.set_value(run(caller, text));
+    reply.set_value(run(caller, id, text));
     jobs_.push_back({caller, id, reply.get_future()});
   }
   return &jobs_.back();
 }
 
-std::string Server::run(const CallerId& caller, const std::string& text) const {
+std::string Server::run(const CallerId& caller, uint64_t id, const std::string& text) {
   try {
     const Json request = Json::parse(text);
     if (!request.at("command").is_string()) return to_text(error("the command is not a string"));
-    std::string reply = to_text(obey(caller, request));
+    std::string reply = to_text(obey(caller, id, request));
     return reply.size() <= kMaxReplyBytes ? reply : to_text(error("the reply is too large"));
   } catch (const std::exception& exception) {
     return to_text(error(fmt::format("bad request: {}", exception.what())));
   }
 }
 
-Json Server::obey(const CallerId& caller, const Json& request) const {
-  const auto operators = read_operators(operators_file_);
+Json Server::obey(const CallerId& caller, uint64_t id, const Json& request) {
   if (!is_query(request)) {
+    const auto operators = read_operators_();
     if (!operators) return error(operators.error());
     if (!operators->contains(public_key_text(caller)))
-      return error("that needs an operator's key which is listed in " + operators_file_.string());
+      return error("that needs an operator's key which is listed in " + read_operators_.path().string());
+    if (auto refusal = changes_.refuse(id, request, clock_now())) return *std::move(refusal);
   }
-  Json reply = handler_(request);
-  if (request.at("command") == "status") {
-    reply["operators"] = operators.value_or(std::set<std::string>());
-    if (!operators) reply["operators_error"] = operators.error();
-    if (const auto read = cluster_keys_.reread(); !read) reply["cluster_keys_error"] = read.error();
-    reply["cluster_keys"] = cluster_keys_.fingerprints();
-  }
+  // The files first, so that a wait for them does not make the status old.
+  Json reply = request.at("command") == "status" ? describe_keys() : Json::object();
+  reply.update(handler_(request));
   return reply;
 }
 
+Json Server::describe_keys() {
+  Json status;
+  const auto operators = read_operators_();
+  status["operators"] = operators.value_or(std::set<std::string>());
+  if (!operators) status["operators_error"] = operators.error();
+  if (const auto read = reread_cluster_keys_(); !read) status["cluster_keys_error"] = read.error();
+  status["cluster_keys"] = cluster_keys_.fingerprints();
+  return status;
+}
+
 Result<std::unique_ptr<Service>> Service::start(const net::Listener::Options& options,
-                                                std::filesystem::path operators_file, Handler handler) {
+                                                const std::filesystem::path& operators_file,
+                                                Handler handler) {
   auto listener = net::Listener::create(options);
   FARFENCE_TRY(listener);
   Fd stopped(eventfd(0, EFD_CLOEXEC));
   if (!stopped) return fail_errno("cannot make an eventfd");
   return std::unique_ptr<Service>(new Service(std::move(*listener), std::move(stopped), options.cluster_keys,
-                                              std::move(operators_file), std::move(handler)));
+                                              operators_file, std::move(handler)));
 }
 
 Service::Service(std::unique_ptr<net::Listener> listener, Fd stopped, net::ClusterKeys cluster_keys,
-                 std::filesystem::path operators_file, Handler handler)
+                 const std::filesystem::path& operators_file, Handler handler)
     : listener_(std::move(listener)),
       stopped_(std::move(stopped)),
-      server_(std::move(handler), std::move(cluster_keys), std::move(operators_file)),
+      server_(std::move(handler), std::move(cluster_keys), operators_file),
       thread_([this](const std::stop_token& stop) { serve(stop); }) {}
 
 void Service::serve(const std::stop_token& stop) {

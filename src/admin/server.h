@@ -6,9 +6,11 @@
 #include <future>
 #include <list>
 #include <mutex>
+#include <set>
 #include <thread>
 
-#include "admin/protocol.h"
+#include "admin/change_order.h"
+#include "admin/reading.h"
 #include "base/fd.h"
 #include "net/listener.h"
 
@@ -22,10 +24,7 @@ using Handler = std::function<Json(const Json& request)>;
 class Server {
  public:
   // The file is read for each command, so a change to it needs no restart. See operators.h.
-  Server(Handler handler, net::ClusterKeys cluster_keys, std::filesystem::path operators_file)
-      : handler_(std::move(handler)),
-        cluster_keys_(std::move(cluster_keys)),
-        operators_file_(std::move(operators_file)) {}
+  Server(Handler handler, net::ClusterKeys cluster_keys, const std::filesystem::path& operators_file);
 
   // Takes a whole request of kind admin, header included. Never waits for the handler.
   void answer(net::ListenerPort& port, const net::Request& request);
@@ -38,12 +37,15 @@ class Server {
   };
 
   const Job* find_or_start(const CallerId& caller, uint64_t id, const std::string& text);
-  [[nodiscard]] std::string run(const CallerId& caller, const std::string& text) const;
-  [[nodiscard]] Json obey(const CallerId& caller, const Json& request) const;
+  [[nodiscard]] std::string run(const CallerId& caller, uint64_t id, const std::string& text);
+  [[nodiscard]] Json obey(const CallerId& caller, uint64_t id, const Json& request);
+  [[nodiscard]] Json describe_keys();
 
   Handler handler_;
   net::ClusterKeys cluster_keys_;
-  std::filesystem::path operators_file_;
+  Reading<void> reread_cluster_keys_;
+  Reading<std::set<std::string>> read_operators_;
+  ChangeOrder changes_;
   std::mutex mutex_;
   std::list<Job> jobs_;  // Least recently asked for first.
 };
@@ -52,13 +54,13 @@ class Server {
 class Service {
  public:
   static Result<std::unique_ptr<Service>> start(const net::Listener::Options& options,
-                                                std::filesystem::path operators_file, Handler handler);
+                                                const std::filesystem::path& operators_file, Handler handler);
 
   [[nodiscard]] Address address() const { return listener_->address(); }
 
  private:
   Service(std::unique_ptr<net::Listener> listener, Fd stopped, net::ClusterKeys cluster_keys,
-          std::filesystem::path operators_file, Handler handler);
+          const std::filesystem::path& operators_file, Handler handler);
   void serve(const std::stop_token& stop);
 
   std::unique_ptr<net::Listener> listener_;

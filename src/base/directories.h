@@ -15,7 +15,9 @@ namespace farfence {
 inline Result<std::filesystem::path> writable_directory_for(const std::filesystem::path& wanted) {
   std::error_code error;
   std::filesystem::path path = std::filesystem::absolute(wanted, error);
-  while (path.has_relative_path() && !std::filesystem::exists(path, error) && !error)
+  std::error_code absent;  // No directory can be made in place of a dangling link.
+  while (path.has_relative_path() && !std::filesystem::exists(path, error) && !error &&
+         !std::filesystem::is_symlink(path, absent))
     path = path.parent_path();
   if (access((path / ".").c_str(), W_OK) != 0) return fail_errno("cannot write in {}", path.string());
   return path;

@@ -29,7 +29,8 @@ target_link_libraries(farfence_operator
   PRIVATE farfence_cache tomlplusplus::tomlplusplus)
 
 farfence_unit_test(cli_test
-  SOURCES commands/explain_waits.cpp commands/explain_waits_test.cpp
+  SOURCES commands/explain_sizes.cpp commands/explain_sizes_test.cpp
+          commands/explain_waits.cpp commands/explain_waits_test.cpp
           fleet/health_test.cpp fleet/named_runs_test.cpp fleet/unknowns_test.cpp terminal_test.cpp
   LIBRARIES farfence_operator)
 

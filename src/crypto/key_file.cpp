@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/limits.h>
 #include <openssl/crypto.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include <cctype>
 
@@ -17,6 +19,17 @@ constexpr size_t kMaxFileBytes = 1024;
 constexpr size_t kDigits = 2 * sizeof(Key);
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
+// With an ACL, a mode's bits for the group are only a mask. A new file may have inherited one from its
+// directory.
+bool copy_acl(const std::filesystem::path& from, const Fd& to) {
+  constexpr const char* kName = "system.posix_acl_access";
+  std::vector<char> acl(XATTR_SIZE_MAX);
+  const ssize_t size = getxattr(from.c_str(), kName, acl.data(), acl.size());
+  if (size >= 0) return fsetxattr(to.get(), kName, acl.data(), size, 0) == 0;
+  if (errno != ENODATA) return errno == ENOTSUP;
+  return fremovexattr(to.get(), kName) == 0 || errno == ENODATA || errno == ENOTSUP;
+}
+
 // `replaced` describes the file that is there. Without it, there must be none.
 Result<> write_keys(const std::filesystem::path& path, std::span<const Key> keys,
                     const struct stat* replaced) {
@@ -26,7 +39,7 @@ Result<> write_keys(const std::filesystem::path& path, std::span<const Key> keys
   const Fd fd(mkostemp(draft.data(), O_CLOEXEC));
   if (fd && write(fd.get(), text.data(), text.size()) == std::ssize(text) &&
       (replaced == nullptr || (fchown(fd.get(), replaced->st_uid, replaced->st_gid) == 0 &&
-                               fchmod(fd.get(), replaced->st_mode) == 0)) &&
+                               copy_acl(path, fd) && fchmod(fd.get(), replaced->st_mode) == 0)) &&
       fsync(fd.get()) == 0 &&
       renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, path.c_str(),
                 replaced != nullptr ? 0 : RENAME_NOREPLACE) == 0) {

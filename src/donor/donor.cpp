@@ -85,7 +85,9 @@ Donor::Donor(DonorConfig config, Store& store)
       inbound_(static_cast<double>(config_.link_bits_per_second) / 8),
       outbound_(static_cast<double>(config_.link_bits_per_second) / 8),
       directory_(config_.address, config_.seeds, *config_.members),
-      syncer_(store, inbound_) {}
+      syncer_(store, inbound_) {
+  for (const OwnerSummary& owner : store_.owners()) sightings_.note_owner(owner.id, {});
+}
 
 bool Donor::handle(const net::Request& request, Traffic traffic, Instant now, Responder& responder) {
   wire::Reader reader(request.message);
@@ -413,6 +415,7 @@ void Donor::keep_up(Instant now) {
 
 void Donor::review_ended_boots(Instant now) {
   const std::vector<OwnerSummary> owners = store_.owners();
+  for (const OwnerSummary& owner : owners) sightings_.note_owner(owner.id, now);
   const std::set<CallerId> ended = ended_boots_among(owners, sightings_);
   uint32_t kept = 0;
   for (const OwnerSummary& owner : owners) {

@@ -32,7 +32,8 @@ std::set<CallerId> ended_boots_among(std::span<const OwnerSummary> owners, const
   }
   std::set<CallerId> ended;
   for (const OwnerSummary& owner : owners) {
-    if (heard_at(owner) < (owner.home != 0 ? by_home[owner.home] : by_name[owner.name.view()]))
+    if (sightings.last_sign_of(owner.id) <
+        (owner.home != 0 ? by_home[owner.home] : by_name[owner.name.view()]))
       ended.insert(owner.id);
   }
   return ended;

@@ -14,8 +14,8 @@ namespace farfence::donor {
 wire::Status join_host(Store& store, const CallerId& host, const wire::Heartbeat& beat, uint64_t incarnation,
                        bool may_run = false);
 
-// The owners since whose last heartbeat another has called from the same home. That is no proof of their end,
-// because a twin machine does the same.
+// The owners since whose last sign of life another has called from the same home. That is no proof of their
+// end, because a twin machine does the same.
 std::set<CallerId> ended_boots_among(std::span<const OwnerSummary> owners, const Sightings& sightings);
 
 }  // namespace farfence::donor

@@ -52,3 +52,25 @@ def test_it_points_a_jvm_to_the_manuals_options(cluster, tmp_path, options, advi
                             name="jvm")
     assert process.stdout.readline()
     assert (" ".join(TUNED) in cluster.cli("explain", "jvm").stdout) == advised
+
+
+def test_it_knows_the_most_that_the_host_would_grant(cluster):
+    cluster.start(["sleep", "600"], name="it", headroom="4M")
+    most = wait_until(lambda: explain(cluster, "it"))["reservable_bytes"]
+    wait_until(lambda: cluster.partitions("it"))
+    assert "left to reserve" in cluster.cli("set", "it", "--reserve", most + 4096, check=False).stderr
+    cluster.cli("set", "it", "--reserve", most)
+
+
+def test_set_finds_a_small_run_and_never_guesses_the_host(make_cluster):
+    cluster = make_cluster(hosts=2, cache="64M")
+
+    def start_on(host):
+        assert cluster.start(["sh", "-c", "echo; read _"], name="it", attach="late", host=host).stdout.readline()
+
+    start_on(0)
+    assert "on host0" in cluster.cli("set", "it", "--reserve=8M").stdout
+    start_on(1)
+    assert "--host" in cluster.cli("set", "it", "--reserve=0", check=False).stderr
+    cluster.kill("host0")
+    assert "--host" in cluster.cli("set", "it", "--reserve=0", check=False).stderr

@@ -1,10 +1,15 @@
 """A local cluster's record stays true to its nodes, whatever happens to the commands that write it."""
 
+import os
+import shutil
 import signal
 import subprocess
+import tempfile
+
+import pytest
 
 from holder import Holder
-from local_cluster import FARFENCE, MiB, wait_until
+from local_cluster import FARFENCE, MiB, execute, farfence, wait_until
 
 
 def donors(cluster, key="state"):
@@ -55,3 +60,45 @@ def test_a_bare_up_after_down_gives_each_node_its_own_options_again(make_cluster
     cluster.up()
     sizes = {"donor0": 256 * MiB, "donor1": 256 * MiB, "donor2": 64 * MiB}
     assert donors(cluster, "capacity_bytes") == sizes, "this is another cluster"
+
+
+@pytest.mark.parametrize("nodes_run", [True, False])
+def test_a_copy_of_the_directory_has_no_power_over_the_cluster(cluster, tmp_path, nodes_run):
+    holder = Holder(cluster)
+    for node in [] if nodes_run else ["host0", "donor0", "donor1", "donor2"]:
+        cluster.kill(node)
+    (tmp_path / "copy").mkdir()
+    execute(["cp", "-a", *cluster.dir.glob("cluster.*"), tmp_path / "copy"])
+    for command in "down", "up":
+        assert "is a copy of" in farfence(command, "--dir", tmp_path / "copy", check=False).stderr
+    cluster.up()
+    holder.check()
+
+
+@pytest.mark.parametrize("by_copying", [False, True])
+def test_a_directory_that_was_moved_keeps_it(cluster, by_copying):
+    old, cluster.dir = cluster.dir, cluster.dir.with_suffix(".moved")
+    if by_copying:
+        cluster.dir.mkdir()
+        for file in old.glob("cluster.*"):
+            shutil.move(file, cluster.dir)
+    else:
+        old.rename(cluster.dir)
+    assert "stopped 4" in cluster.cli("down").stdout
+    shutil.rmtree(old, ignore_errors=True)
+
+
+def test_up_takes_no_other_clusters_answers_for_its_own(cluster, tmp_path):
+    shutil.copy(cluster.dir / "cluster.key", tmp_path)
+    status = cluster.status()
+    first = min(node["address"] for node in status["donors"] + status["hosts"])
+    result = farfence("up", "--dir", tmp_path, "--listen", first, "--unbacked", check=False)
+    farfence("down", "--dir", tmp_path, check=False)
+    assert result.returncode == 1 and "in use" in result.stderr
+
+
+def test_a_failed_up_removes_the_store_that_it_made_elsewhere(tmp_path):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as memory:
+        result = farfence("up", "--dir", tmp_path, "--unbacked", f"--donor-option=store={memory}/store", check=False)
+        assert result.returncode == 1 and "did not start" in result.stderr
+        assert not os.listdir(memory)

@@ -59,3 +59,18 @@ def test_a_donor_without_room_for_its_tables(daemon, tmp_path):  # noqa: F811
 def test_an_openssl_without_its_default_provider(daemon, tmp_path, role):  # noqa: F811
     (tmp_path / "openssl.cnf").write_text("openssl_conf = a\n[a]\nproviders = b\n[b]\nbase = c\n[c]\nactivate = 1\n")
     assert_both_fail(daemon, role, "default provider", prefix=["env", f"OPENSSL_CONF={tmp_path}/openssl.cnf"])
+
+
+@pytest.mark.parametrize("option", ["state-dir", "identity-dir"])
+def test_a_host_without_room_for_its_first_start(daemon, tmp_path, option):  # noqa: F811
+    os.mkdir(tmp_path / "full")
+    checked = daemon("host", f"--{option}=full/host", "--check-config",
+                     prefix=in_own_mounts("mount -t tmpfs -o size=4k none full; echo > full/filler"))
+    assert checked.returncode == 2 and "no room" in checked.stderr and option in checked.stderr
+
+
+@pytest.mark.parametrize("flag", ["--state-dir=memory/link", "--identity-dir=memory/link", "--socket=memory/link",
+                                  "--socket=memory/folder/"])
+def test_a_host_with_a_path_that_cannot_be_made(daemon, tmp_path, flag):  # noqa: F811
+    (tmp_path / "memory/link").symlink_to("nowhere")
+    assert_both_fail(daemon, "host", flag.partition("=")[2], flag)

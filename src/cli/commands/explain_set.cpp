@@ -25,10 +25,12 @@ Result<Json> ask_about_run(const Settings& settings, Json request,
   const std::string name = admin::as_sent(settings.get("NAME"));
   request["name"] = name;
   const auto silent = silent_among(*hosts);
-  // A host also knows runs that have no process just now, so the only candidate is simply asked.
+  // A host also knows runs that have ended, so the only candidate is simply asked.
   if (hosts->size() != 1) {
     const auto lacks_it = [&](const Node& host) {
-      return std::ranges::none_of(list_of(host, "partitions"),
+      // A host of 0.6.0 names only the runs that have a paged process.
+      return std::ranges::count(list_of(host, "run_names"), Json(name)) == 0 &&
+             std::ranges::none_of(list_of(host, "partitions"),
                                   [&](const Json& partition) { return partition.at("name") == name; });
     };
     if (request.at("command") == "explain" && std::ranges::all_of(*hosts, lacks_it)) {
@@ -45,6 +47,10 @@ Result<Json> ask_about_run(const Settings& settings, Json request,
   if (hosts->size() > 1) {
     return fail("'{}' runs on {} hosts, {} among them; choose one with --host", name, hosts->size(),
                 hosts->front().name);
+  }
+  if (request.at("command") == "set" && !silent.empty() && hosts->front().status) {
+    return fail("'{}' runs on {}, and there is no answer from {}; choose a host with --host", name,
+                hosts->front().name, some_of(silent));
   }
   auto reply = fleet->ask(hosts->front(), request, longest);
   if (reply) (*reply)["host"] = hosts->front().name;
@@ -68,7 +74,7 @@ Result<int> explain(const Invocation& call) {
   FARFENCE_TRY(run);
   if (call.settings.flag("json")) {
     (*run)["advised_reserve_bytes"] = reservation_for(*run, *slowdown);
-    print_json(*run);
+    print_json(with_long_waits(*run));
     return 0;
   }
   say(fmt::format("{} on {}: {} class, {}", text_of(*run, "name"), text_of(*run, "host"),
@@ -84,10 +90,10 @@ Result<int> explain(const Invocation& call) {
   if (const auto rate = run->value<uint64_t>("paging_bits_per_second", 0))
     say(fmt::format("Paging is capped at {} each way", format_rate(rate)));
   if (run->value("compress", false)) say("Its pages are compressed on the network");
-  print_sizes(*run);
+  print_sizes(with_long_waits(*run));
   print_moves(run->value("moves", Json::array()));
-  const bool waits_long = print_waits(*run);
-  print_advice(*run, *slowdown, waits_long);
+  print_waits(*run);
+  print_advice(*run, *slowdown);
   return 0;
 }
 

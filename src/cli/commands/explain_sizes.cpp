@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/units.h"
+#include "cli/commands/explain_waits.h"
 #include "host/cache/curve/curve.h"
 
 namespace farfence::cli {
@@ -26,6 +27,32 @@ Curve curve_of(const Json& run, const char* figure) {
 bool has_ended(const Json& run) { return run.contains("ended_seconds_ago"); }
 bool is_measured(const Json& run) { return run.value("measured", true); }
 
+// Null if the curve has not been measured, or no size on it is enough.
+Json need_of(const Json& run, double slowdown) {
+  const Curve curve = curve_of(run, "slowdown");
+  const auto points = curve.points();
+  const auto enough =
+      std::ranges::find_if(points, [&](Curve::Point point) { return point.value <= slowdown; });
+  if (!is_measured(run) || enough == points.end()) return {};
+  if (enough == points.begin()) return 0;
+  const Curve::Point before = enough[-1];
+  const double bytes =
+      std::lerp(before.frames, enough->frames, (before.value - slowdown) / (before.value - enough->value));
+  return static_cast<uint64_t>(std::ceil(bytes / kMiB)) * kMiB;
+}
+
+// The curve goes by the run's present pace.
+bool is_understated(const Json& run, uint64_t need) {
+  return waits_long(run) && need <= run.at("quota_bytes");
+}
+
+uint64_t most_reservable(const Json& run) {
+  const uint64_t limit = run.at("limit_bytes");
+  const bool is_confined = limit != 0 && limit != run.value<uint64_t>("stated_limit_bytes", 0);
+  const uint64_t most = std::min(run.value("reservable_bytes", UINT64_MAX), is_confined ? limit : UINT64_MAX);
+  return std::max<uint64_t>(most, run.at("reserved_bytes"));
+}
+
 // With whatever else `set` needs to grant it, and to keep the run's class.
 void advise_reservation(const Json& run, double slowdown, uint64_t bytes) {
   const uint64_t limit = run.at("limit_bytes");
@@ -36,6 +63,16 @@ void advise_reservation(const Json& run, double slowdown, uint64_t bytes) {
                     curve_of(run, "slowdown").at(static_cast<double>(limit))));
   } else if (run.at("reserved_bytes") >= bytes) {
     say("Its reservation is large enough.");
+  }
+  if (const uint64_t most = most_reservable(run); bytes > most) {
+    return say(
+        fmt::format("To stay within {:g}x, it needs about {} of cache, but it can reserve at most {} here.",
+                    slowdown, format_size(bytes), format_size(most / kMiB * kMiB)));
+  }
+  if (run.value("has_configured_reservation", false)) {
+    return say(fmt::format(
+        "To stay within {:g}x, it needs a configured reservation of about {}M: see `farfence set-host`.",
+        slowdown, bytes / kMiB));
   }
   say(fmt::format("To stay within {:g}x, it needs about --reserve {}M{}{}.", slowdown, bytes / kMiB,
                   stated_limit != 0 && stated_limit < bytes ? fmt::format(" --limit {}M", bytes / kMiB) : "",
@@ -54,16 +91,16 @@ Result<double> parse_slowdown(std::string_view text) {
 }
 
 Json reservation_for(const Json& run, double slowdown) {
-  const Curve curve = curve_of(run, "slowdown");
-  const auto points = curve.points();
-  const auto enough =
-      std::ranges::find_if(points, [&](Curve::Point point) { return point.value <= slowdown; });
-  if (!is_measured(run) || enough == points.end()) return {};
-  if (enough == points.begin()) return 0;
-  const Curve::Point before = enough[-1];
-  const double bytes =
-      std::lerp(before.frames, enough->frames, (before.value - slowdown) / (before.value - enough->value));
-  return static_cast<uint64_t>(std::ceil(bytes / kMiB)) * kMiB;
+  const Json bytes = need_of(run, slowdown);
+  return bytes.is_null() || is_understated(run, bytes) || bytes > most_reservable(run) ? Json() : bytes;
+}
+
+Json with_long_waits(Json run) {
+  if (!waits_long(run) || !run.contains("curve")) return run;
+  const double usual = curve_of(run, "slowdown").at(run.at("quota_bytes")) - 1;
+  const double factor = usual > 0 ? std::max(1.0, (slowdown_by_waits(run) - 1) / usual) : 1;
+  for (Json& point : run["curve"]) point["slowdown"] = 1 + factor * (point["slowdown"].get<double>() - 1);
+  return run;
 }
 
 void print_sizes(const Json& run) {
@@ -87,15 +124,15 @@ void print_sizes(const Json& run) {
   table.print();
 }
 
-void print_advice(const Json& run, double slowdown, bool waits_long) {
-  const Json bytes = reservation_for(run, slowdown);
+void print_advice(const Json& run, double slowdown) {
+  const Json bytes = need_of(run, slowdown);
   if (!is_measured(run)) {
     say("It has hardly missed, so smaller sizes are unmeasured. Give it a --limit to measure them.");
   } else if (run.at("behaviour") == "scanning" || run.value("mostly_scanned", false)) {
     say("A scan gains little from a reservation that does not hold all of it.");
   } else if (bytes.is_null()) {
     say(fmt::format("Nothing shows yet that any part of this cache would hold it to {:g}x.", slowdown));
-  } else if (waits_long && bytes <= run.at("quota_bytes")) {
+  } else if (is_understated(run, bytes)) {
     say("Mend that wait first. It slows the run, which then seems to need less cache than it does.");
   } else if (bytes == 0) {
     say(fmt::format("It needs no reservation to stay within {:g}x.", slowdown));

@@ -9,10 +9,13 @@ namespace farfence::cli {
 // As a factor, from 1.1, 1.1x or 10%.
 Result<double> parse_slowdown(std::string_view text);
 
-// In whole MiB. Null if the curve has not been measured, or no size on it is enough.
+// In whole MiB. Null if the run's need is not known, or the host would refuse it.
 Json reservation_for(const Json& run, double slowdown);
 
+// The curve goes by a miss's usual time. While misses take much longer, this raises it to what was measured.
+Json with_long_waits(Json run);
+
 void print_sizes(const Json& run);
-void print_advice(const Json& run, double slowdown, bool waits_long);
+void print_advice(const Json& run, double slowdown);
 
 }  // namespace farfence::cli

@@ -115,11 +115,34 @@ constexpr auto kCauses =
                           {"donor", "a donor", "It waited for", remedy_for_donors},
                           {"core", "a core", "The cores were used by", remedy_for_cores}});
 
+// Null unless it is long.
+const Cause* longest_wait(const Json& run) {
+  if (run.value("waits", Json()).is_null()) return nullptr;
+  const Json& waits = run.at("waits");
+  const auto waited = [&](const Cause& cause) { return waits.at("wait_seconds").value(cause.key, 0.0); };
+  const Cause& longest = *std::ranges::max_element(kCauses, {}, waited);
+  const double usual = std::max(kLongWaitSeconds * waits.at("faults").get<double>(),
+                                kLeastThreads * waits.at("seconds").get<double>());
+  return waited(longest) < usual ? nullptr : &longest;
+}
+
 }  // namespace
 
-bool print_waits(const Json& run) {
+bool waits_long(const Json& run) { return longest_wait(run) != nullptr; }
+
+double slowdown_by_waits(const Json& run) {
+  const Json& waits = run.at("waits");
+  double waited = 0;
+  for (const auto& [cause, seconds] : waits.at("wait_seconds").items())
+    waited += cause == "core" ? 0 : seconds.get<double>();
+  const double seconds = waits.at("seconds");
+  return 1 + waited / std::max({seconds - waited, waits.at("core_seconds").get<double>(),
+                                kLeastThreads * seconds});
+}
+
+void print_waits(const Json& run) {
   const Json waits = run.value("waits", Json());
-  if (waits.is_null()) return false;
+  if (waits.is_null()) return;
   const double seconds = waits.at("seconds");
   const double faults = waits.at("faults");
   const auto waited = [&](const Cause& cause) { return waits.at("wait_seconds").value(cause.key, 0.0); };
@@ -136,18 +159,14 @@ bool print_waits(const Json& run) {
   }
   table.print();
 
-  const Cause& longest = *std::ranges::max_element(kCauses, {}, waited);
-  if (waited(longest) < std::max(kLongWaitSeconds * faults, kLeastThreads * seconds)) {
-    say("None of these waits is longer than usual.");
-    return false;
-  }
+  const Cause* longest = longest_wait(run);
+  if (longest == nullptr) return say("None of these waits is longer than usual.");
   std::vector<std::string> holders;
-  for (const Json& holder : holders_of(run, longest.key))
+  for (const Json& holder : holders_of(run, longest->key))
     holders.push_back(fmt::format("{} ({})", text_of(holder, "name"), percent(holder.at("share"))));
-  say(fmt::format("It waits most for {}. {} {}.", longest.what, longest.holders_did,
+  say(fmt::format("It waits most for {}. {} {}.", longest->what, longest->holders_did,
                   holders.empty() ? "nobody" : fmt::to_string(fmt::join(holders, ", "))));
-  say(longest.remedy(run));
-  return true;
+  say(longest->remedy(run));
 }
 
 }  // namespace farfence::cli

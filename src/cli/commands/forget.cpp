@@ -103,6 +103,9 @@ Result<> forget_node(const Settings& settings, Fleet& fleet, const Survey& surve
   std::vector<Node> nodes = survey.hosts;
   nodes.insert(nodes.end(), survey.ended_boots.begin(), survey.ended_boots.end());
   nodes.insert(nodes.end(), survey.donors.begin(), survey.donors.end());
+  std::ranges::copy_if(survey.left_addresses, std::back_inserter(nodes), [&](const Node& left) {
+    return net::to_string(left.address) == settings.get("NODE");
+  });
   FARFENCE_TRY(fleet.check_operator(nodes));
   FARFENCE_TRY(check_one_host_at(survey, settings.get("NODE")));
   const auto found = find_node(nodes, settings.get("NODE"), "host or donor");

@@ -3,6 +3,7 @@
 
 #include "cli/commands/commands.h"
 #include "cli/fleet/fleet.h"
+#include "cli/fleet/unknowns.h"
 #include "crypto/key_file.h"
 
 namespace farfence::cli {
@@ -22,6 +23,8 @@ Result<> check_all_have(Fleet& fleet, const Key& key) {
       behind.push_back(node.status ? node.name : fmt::format("{} ({})", node.name, node.status.error()));
     }
   }
+  if (behind.empty() && !know_every_host(survey.donors))
+    behind.emplace_back("any node that the donors have yet to hear, having just started");
   if (behind.empty()) return {};
   return fail("key {} has not reached {}; copy {} there first, or go on without them with --force", wanted,
               some_of(behind), fleet.key_file().string());

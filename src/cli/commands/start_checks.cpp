@@ -1,9 +1,11 @@
 #include "cli/commands/start_checks.h"
 
 #include <pwd.h>
+#include <sys/statvfs.h>
 
 #include "admin/operators.h"
 #include "base/directories.h"
+#include "base/units.h"
 #include "cli/machine.h"
 #include "cli/settings/daemon_settings.h"
 #include "cli/settings/live_changes.h"
@@ -93,8 +95,32 @@ Result<> prepare_cache(const Settings& settings, host::HostOptions& options) {
 
 Result<> check_socket(const fs::path& path) {
   FARFENCE_TRY(writable_directory_for(fs::absolute(path).parent_path()));
-  if (fs::exists(path) && !fs::is_socket(path)) return fail("{} exists, and is no socket", path.string());
+  if (!path.has_filename()) return fail("{} names a directory", path.string());
+  if (fs::exists(fs::symlink_status(path)) && !fs::is_socket(path))
+    return fail("{} exists, and is no socket", path.string());
   return {};
+}
+
+// A file system with no limit counts no blocks, or no files.
+Result<> check_room(const fs::path& wanted, uint64_t files, uint64_t bytes_each) {
+  const auto directory = writable_directory_for(wanted);
+  FARFENCE_TRY(directory);
+  struct statvfs room{};
+  if (statvfs(directory->c_str(), &room) != 0) return fail_errno("cannot reach {}", directory->string());
+  const uint64_t blocks = files * ((bytes_each + room.f_frsize - 1) / room.f_frsize);
+  if (room.f_blocks != 0 && (geteuid() == 0 ? room.f_bfree : room.f_bavail) < blocks)
+    return fail("no room for {} in {}", format_size(blocks * room.f_frsize), directory->string());
+  if (room.f_files != 0 && room.f_ffree < files)
+    return fail("no room for more files in {}", directory->string());
+  return {};
+}
+
+// A start finds this out by trying.
+Result<> check_room_for_first_start(const Settings& settings, const host::Places& places) {
+  if (!host::has_noted_a_start(places))
+    FARFENCE_TRY(of_option(settings, "identity-dir", check_room(places.identity_dir, 2, sizeof(Key))));
+  if (host::StateDir::look_into(places.state_dir).value_or(std::nullopt)) return {};
+  return of_option(settings, "state-dir", check_room(places.state_dir, 1, sizeof(host::HostRecord)));
 }
 
 bool is_read_only(const fs::path& path) { return access(path.c_str(), W_OK) != 0 && errno == EROFS; }
@@ -112,8 +138,10 @@ Result<> prepare_start(const Settings& settings, host::HostOptions& options) {
     FARFENCE_TRY(of_option(settings, "identity-dir", writable_directory_for(options.identity_dir)));
   FARFENCE_TRY(
       of_option(settings, "state-dir", writable_directory_for(options.state_dir).and_then(require_tmpfs)));
-  FARFENCE_TRY(host::StateDir::check({options.identity_dir, options.state_dir, options.listen}));
+  const host::Places places{options.identity_dir, options.state_dir, options.listen};
+  FARFENCE_TRY(host::StateDir::check(places));
   if (!settings.flag("check-config")) return {};
+  FARFENCE_TRY(check_room_for_first_start(settings, places));
   // A start checks this once it has locked the state.
   FARFENCE_TRY(host::check_for_later_features(options.state_dir));
   // A start goes on in spite of this, since programs wait for it.

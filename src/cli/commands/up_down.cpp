@@ -49,9 +49,11 @@ Result<> keep_what_started(LocalCluster& cluster, const LocalCluster& before, co
 }
 
 // A cluster that did not come up leaves nothing new.
-Result<> undo(LocalCluster& cluster, const std::optional<LocalCluster>& before, const StartedNodes& started) {
+Result<> undo(LocalCluster& cluster, const std::optional<LocalCluster>& before, const StartedNodes& started,
+              const std::vector<LocalNode>& without_stores) {
   const auto pids = std::views::values(started);
   FARFENCE_TRY(stop_processes({pids.begin(), pids.end()}));
+  for (const LocalNode& donor : without_stores) cluster.discard_pages(donor);
   if (!before) {
     for (const LocalNode& node : cluster.nodes) fs::remove(cluster.log_path(node));
     fs::remove(cluster.record_path());
@@ -76,11 +78,17 @@ Result<int> up_in(const fs::path& dir, const Invocation& call) {
   for (const std::string& flag : *unused) {
     complain(flag + " differs from the cluster's setting, which stays; `farfence down` first to change it");
   }
+  std::vector<LocalNode> without_stores;
+  std::ranges::copy_if(cluster.nodes, std::back_inserter(without_stores), [&](const LocalNode& node) {
+    std::error_code unknown;
+    return !node.is_host() && !fs::exists(cluster.store_of(node), unknown) && !unknown;
+  });
   StartedNodes started;
   if (const Result<> outcome = start(cluster, call, interrupts, started); !outcome) {
     // The first failure is the one to report.
     const bool was_up = before && !before->is_down() && before->runtime_dir == cluster.runtime_dir;
-    std::ignore = was_up ? keep_what_started(cluster, *before, started) : undo(cluster, before, started);
+    std::ignore = was_up ? keep_what_started(cluster, *before, started)
+                         : undo(cluster, before, started, without_stores);
     return fail("{}", outcome.error());
   }
   const auto count = [&](std::string_view role) {

@@ -15,12 +15,17 @@
 namespace farfence::cli {
 namespace {
 
+bool is_nowhere(const Json& entry) {
+  static const Json kNoAddress = net::to_string(Address{});
+  return entry.at("address").is_null() || entry.at("address") == kNoAddress;
+}
+
 // By address, the nodes that `witnesses` list, with their names.
 void collect(const std::vector<Node>& witnesses, const char* list,
              std::map<std::string, std::string>& named) {
   for (const Node& witness : witnesses) {
     for (const Json& entry : list_of(witness, list)) {
-      if (entry.at("address").is_null() || entry.value("name", "").empty()) continue;
+      if (is_nowhere(entry) || entry.value("name", "").empty()) continue;
       named.try_emplace(entry.at("address"), entry.at("name"));
     }
   }
@@ -63,6 +68,37 @@ void drop_forgotten(std::vector<Node>& nodes, wire::Role role, const Members& me
     return !node.status && !node.local_pid && members.has_forgotten(role, node.address) &&
            !listed.contains(net::to_string(node.address));
   });
+}
+
+// Donors go on listing the address that a store has left, since a twin might still run there.
+void set_aside_left_addresses(Survey& survey, const Members& members) {
+  std::set<std::string> stores;
+  for (const Member& member : members.current(wire::Role::donor)) stores.insert(member.identity);
+  std::set<std::string> left;
+  for (const Json& member : members.to_json()) {
+    if (member.at("forgotten") == true && stores.contains(member.at("identity")))
+      left.insert(member.at("address"));
+  }
+  const auto is_left = [&](const Node& donor) {
+    const auto looks_there = [&](const Node& host) { return !view_from(host, donor).empty(); };
+    return !donor.status && !donor.local_pid && left.contains(net::to_string(donor.address)) &&
+           std::ranges::none_of(survey.hosts, looks_there);
+  };
+  std::ranges::copy_if(survey.donors, std::back_inserter(survey.left_addresses), is_left);
+  std::erase_if(survey.donors, is_left);
+}
+
+// A host has no address for a donor once another has taken it.
+void add_displaced_donors(Survey& survey) {
+  std::set<std::string> names;
+  for (const Node& host : survey.hosts) {
+    for (const Json& view : list_of(host, "donors")) {
+      if (is_nowhere(view)) names.insert(view.at("name"));
+    }
+  }
+  for (const std::string& name : names)
+    survey.donors.push_back(
+        {.name = name, .status = fail("another donor has taken its address"), .role = "donor"});
 }
 
 // So that host2 comes before host10.
@@ -152,11 +188,14 @@ Survey Fleet::survey(Freshness freshness) {
     collect(survey.donors, "hosts", hosts);
     collect(survey.donors, "donors", donors);
     collect(survey.hosts, "donors", donors);
+    collect(survey.hosts, "unheard_donors", donors);
     add_unknown(survey.hosts, "host", with_members(hosts, members, wire::Role::host));
     add_unknown(survey.donors, "donor", with_members(donors, members, wire::Role::donor));
   }
   drop_forgotten(survey.hosts, wire::Role::host, members, hosts);
   drop_forgotten(survey.donors, wire::Role::donor, members, donors);
+  set_aside_left_addresses(survey, members);
+  add_displaced_donors(survey);
   account_for_owners(survey);
   // A silent seed that no live node knows of was forgotten, or never started.
   if (any_answers(survey.donors)) {

@@ -40,6 +40,14 @@ std::map<std::string, std::set<std::string>> addresses_of_hosts(const Survey& su
   return addresses;
 }
 
+// A test of whether an entry in a witness's list is about that node.
+auto is_about(const Node& node) {
+  return [&node, address = Json(net::to_string(node.address))](const Json& entry) {
+    if (!node.identity.empty()) return entry.at("identity") == node.identity;
+    return entry.at("address") == address && (node.address != Address{} || entry.at("name") == node.name);
+  };
+}
+
 // A host that runs keeps its plain name.
 void tell_namesakes_apart(std::vector<Node>& hosts) {
   std::map<std::string, size_t> bearers;
@@ -60,13 +68,11 @@ uint64_t total_of(const std::vector<Node>& nodes, const char* key) {
 
 uint64_t testimony(const std::vector<Node>& witnesses, const char* list, const Node& subject,
                    const char* key) {
-  const Json address = net::to_string(subject.address);
+  const auto is_about_subject = is_about(subject);
   uint64_t total = 0;
   for (const Node& witness : witnesses) {
     for (const Json& entry : list_of(witness, list)) {
-      if (subject.identity.empty() ? entry.at("address") == address
-                                   : entry.at("identity") == subject.identity)
-        total += entry.at(key).get<uint64_t>();
+      if (is_about_subject(entry)) total += entry.at(key).get<uint64_t>();
     }
   }
   return total;
@@ -135,8 +141,7 @@ std::vector<std::string> silent_among(const std::vector<Node>& nodes) {
 
 Json view_from(const Node& host, const Node& donor) {
   const Json& views = list_of(host, "donors");
-  const auto view = std::ranges::find(views, Json(net::to_string(donor.address)),
-                                      [](const Json& entry) { return entry.at("address"); });
+  const auto view = std::ranges::find_if(views, is_about(donor));
   return view == views.end() ? Json::object() : *view;
 }
 

@@ -31,7 +31,8 @@ struct Survey {
   std::vector<Node> hosts;
   std::vector<Node> donors;
   Instant taken;
-  std::vector<Node> ended_boots;  // Silent owners of pages, whose machines seem to have restarted since.
+  std::vector<Node> ended_boots;     // Silent owners of pages, whose machines seem to have restarted since.
+  std::vector<Node> left_addresses;  // Of donors that have moved. Other donors still call there.
   std::vector<std::string> cluster_keys;  // The fingerprints of the command's own.
 };
 

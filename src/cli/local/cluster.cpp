@@ -39,6 +39,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kRuntimePrefix = "/dev/shm/farfence-";
+constexpr std::string_view kHomeName = "home";  // In the runtime directory. It has the path of the last `up`.
 
 // After a reboot, anyone could have taken the name.
 bool is_our_runtime_dir(const fs::path& path) {
@@ -57,6 +58,29 @@ fs::path path_after(std::string_view flag, const std::vector<std::string>& words
   return path;
 }
 
+// The directory may have been moved since its path was noted. A running node knows where to.
+fs::path home_of(const LocalCluster& cluster) {
+  for (const LocalNode& node : cluster.nodes) {
+    if (const auto pid = cluster.pid_of(node); pid && LocalCluster::load(directory_of(*pid)))
+      return directory_of(*pid);
+  }
+  fs::path noted = cluster.dir;
+  std::ifstream(cluster.runtime_dir / kHomeName) >> noted;
+  return noted;
+}
+
+// A copy of a cluster's directory names the original's processes and stores.
+Result<> check_not_a_copy(const fs::path& dir) {
+  const auto cluster = LocalCluster::load_running(dir);
+  if (!cluster) return {};
+  const auto original = LocalCluster::load(home_of(*cluster));
+  if (!original || original->runtime_dir != cluster->runtime_dir || fs::equivalent(original->dir, dir))
+    return {};
+  return fail(
+      "{} is a copy of the cluster in {}; give that directory, or remove {} to start another cluster here",
+      dir.string(), fs::canonical(original->dir).string(), cluster->record_path().string());
+}
+
 }  // namespace
 
 Result<std::unique_ptr<LockFile>> LocalCluster::take_charge(const fs::path& dir) {
@@ -65,6 +89,7 @@ Result<std::unique_ptr<LockFile>> LocalCluster::take_charge(const fs::path& dir)
   if (stat(LocalCluster{.dir = dir}.record_path().c_str(), &record) == 0 && record.st_uid != geteuid()) {
     return fail("the cluster in {} belongs to user {}: run this as that user", dir.string(), record.st_uid);
   }
+  FARFENCE_TRY(check_not_a_copy(dir));
   return lock;
 }
 
@@ -112,6 +137,8 @@ Result<> LocalCluster::prepare() {
     std::error_code ignored;  // The link is a convenience, and the name may be the user's.
     fs::create_directory_symlink(runtime_dir, dir / "run", ignored);
   }
+  if (!(std::ofstream(runtime_dir / kHomeName) << fs::canonical(dir) << std::endl))
+    return fail_errno("cannot write in {}", runtime_dir.string());
   if (!fs::exists(operator_key_path())) {
     const auto line = admin::create_operator_key(operator_key_path());
     FARFENCE_TRY(line);
@@ -143,7 +170,7 @@ void LocalCluster::discard_pages(const LocalNode& node) const {
   const std::vector<std::string> words = command_line(node);
   if (node.is_host())
     return host::StateDir::discard(path_after("--state-dir=", words), path_after("--identity-dir=", words));
-  const fs::path path = path_after("--store=", words);
+  const fs::path path = store_of(node);
   if (path == runtime_path(node, ".store")) fs::remove(path);  // However damaged it is.
   const Fd file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   if (file && flock(file.get(), LOCK_EX | LOCK_NB) == 0 && fs::is_regular_file(path) &&
@@ -151,6 +178,10 @@ void LocalCluster::discard_pages(const LocalNode& node) const {
     fs::remove(path);
     fs::remove(donor::migration_draft_of(path));
   }
+}
+
+fs::path LocalCluster::store_of(const LocalNode& node) const {
+  return path_after("--store=", command_line(node));
 }
 
 LocalNode* LocalCluster::node_at(Address address) {

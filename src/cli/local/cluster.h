@@ -33,7 +33,8 @@ struct LocalCluster {
   bool made_key = false;  // Any other key in the directory is the user's.
 
   // Whoever writes the record holds this from before reading it. It keeps the others out while it lasts.
-  // Only the cluster's owner gets it, since the record names processes to start and files to remove.
+  // Only the cluster's owner gets it, and not in a copy of the directory, since the record names processes to
+  // start and files to remove.
   static Result<std::unique_ptr<LockFile>> take_charge(const std::filesystem::path& dir);
   static bool exists(const std::filesystem::path& dir);
   static Result<LocalCluster> load(const std::filesystem::path& dir);
@@ -53,6 +54,7 @@ struct LocalCluster {
   LocalNode* node_at(Address address);                            // Null if there is none.
   // The daemon's arguments.
   [[nodiscard]] std::vector<std::string> command_line(const LocalNode& node) const;
+  [[nodiscard]] std::filesystem::path store_of(const LocalNode& node) const;  // Empty for a host.
   [[nodiscard]] std::optional<pid_t> pid_of(const LocalNode& node) const;
 
   [[nodiscard]] std::filesystem::path record_path() const { return dir / "cluster.json"; }

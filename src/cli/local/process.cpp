@@ -13,6 +13,7 @@ namespace farfence::cli {
 namespace {
 
 constexpr int kLockFd = 3;
+constexpr int kDirectoryFd = 4;
 constexpr Duration kGrace = 3s;
 
 // Runs between fork and exec, so it only makes system calls.
@@ -27,7 +28,8 @@ constexpr Duration kGrace = 3s;
   if (open("/dev/null", O_RDONLY) == STDIN_FILENO &&
       open(log_path, O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW, 0644) == STDOUT_FILENO &&
       dup(STDOUT_FILENO) == STDERR_FILENO && open(lock_path, O_WRONLY | O_CREAT, 0600) == kLockFd &&
-      fcntl(kLockFd, F_SETLK, &whole) == 0 && flock(open(dir, O_RDONLY), LOCK_SH) == 0 && chdir("/") == 0) {
+      fcntl(kLockFd, F_SETLK, &whole) == 0 && open(dir, O_RDONLY) == kDirectoryFd &&
+      flock(kDirectoryFd, LOCK_SH) == 0 && chdir("/") == 0) {
     execv(argv[0], argv);
   }
   _exit(127);
@@ -50,6 +52,10 @@ Result<pid_t> spawn_daemon(std::vector<std::string> arguments, const std::filesy
   if (pid < 0) return fail_errno("cannot start a process");
   if (pid == 0) become_daemon(argv.data(), dir.c_str(), lock.c_str(), log.c_str());
   return pid;
+}
+
+std::filesystem::path directory_of(pid_t daemon) {
+  return fmt::format("/proc/{}/fd/{}", daemon, kDirectoryFd);
 }
 
 std::optional<pid_t> holder_of(const std::filesystem::path& lock) {

@@ -22,4 +22,7 @@ std::optional<pid_t> holder_of(const std::filesystem::path& lock);
 // Asks them all to stop, kills those that have not within a few seconds, and returns once they are gone.
 Result<> stop_processes(const std::vector<pid_t>& pids);
 
+// A link to the `dir` that it was spawned with, wherever that has been moved.
+std::filesystem::path directory_of(pid_t daemon);
+
 }  // namespace farfence::cli

@@ -105,14 +105,21 @@ class Startup {
   std::vector<const LocalNode*> unready_among(const std::vector<const LocalNode*>& nodes, Duration patience) {
     std::vector<Address> addresses(nodes.size());
     std::ranges::transform(nodes, addresses.begin(), &LocalNode::address);
-    const auto replies = client_.ask_all(addresses, {{"command", "status"}}, patience);
+    auto replies = client_.ask_all(addresses, {{"command", "status"}}, patience);
     std::vector<const LocalNode*> unready;
     for (size_t i = 0; i < nodes.size(); ++i) {
+      if (replies[i] && is_a_strangers(*nodes[i], *replies[i])) replies[i] = fail("another process answers");
       if (replies[i]) answered_.insert(nodes[i]);
       if (replies[i] && !nodes[i]->is_host()) live_donors_.insert(net::to_string(nodes[i]->address));
       if (!replies[i] || !is_ready(*nodes[i], *replies[i])) unready.push_back(nodes[i]);
     }
     return unready;
+  }
+
+  // Another cluster may have the same key and addresses.
+  [[nodiscard]] bool is_a_strangers(const LocalNode& node, const Json& status) const {
+    const auto child = children_.find(node.name);
+    return child != children_.end() && status.at("pid") != child->second;
   }
 
   [[nodiscard]] bool is_ready(const LocalNode& node, const Json& status) const {

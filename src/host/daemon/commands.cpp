@@ -278,6 +278,7 @@ Json Commands::status(const Json& request) const {
               {"repaired_bytes_total", fleet_.repairs.copies_repaired() * kExtentBytes},
               {"members", members_.to_json()},
               {"partitions", Json::array()},
+              {"unheard_donors", Json::array()},
               {"donors", Json::array()}};
   for (const Duration bound : MissTimes::kBounds) status["miss_bounds_seconds"].push_back(to_seconds(bound));
   const Processes::Census census = processes_.census();
@@ -315,7 +316,9 @@ Json Commands::status(const Json& request) const {
   status.update(describe(runs_.refusals(), clock_now()));
   status.update(describe(runs_.losses().read(), clock_now()));
   status["runs_in_hidden_cgroups"] = Json::array();
+  status["run_names"] = Json::array();
   for (const auto& run : runs_.all()) {
+    status["run_names"].push_back(runs_.spec_of(*run).name.view());
     if (run->cache->holding().in_hidden_cgroup)
       status["runs_in_hidden_cgroups"].push_back(runs_.spec_of(*run).name.view());
   }
@@ -328,7 +331,12 @@ Json Commands::status(const Json& request) const {
 
   for (size_t index = 0; index < donors.size(); ++index) {
     if (donors[index].view.health == Health::gone) continue;
-    if (donors[index].identity == 0 && total.sourceless_extents == 0) continue;
+    if (donors[index].identity == 0 && total.sourceless_extents == 0) {
+      // Room is kept for it, so an operator must be able to find it and forget it.
+      if (donors[index].view.capacity_extents != 0)
+        status["unheard_donors"].push_back(describe(donors[index], 0));
+      continue;
+    }
     uint64_t sole_copies =
         donors_heard ? total.sole_copies[static_cast<DonorIndex>(index)] : donors[index].copies;
     // It may hold copies that this host does not know of.
@@ -343,7 +351,13 @@ Json Commands::status(const Json& request) const {
 
 Json Commands::explain(const Run& run) const {
   Json answer = run.cache->explain();
-  answer["headroom_bytes"] = runs_.spec_of(run).headroom_bytes;
+  const uint64_t headroom = runs_.spec_of(run).headroom_bytes;
+  answer["headroom_bytes"] = headroom;
+  const bool configured = run.cache->holding().standing;
+  answer["has_configured_reservation"] = configured;
+  if (const uint64_t left = admission_.left_to(run.record.owner, &run); !configured)
+    answer["reservable_bytes"] =
+        std::min(answer.value("reservable_bytes", left), left - std::min(left, headroom));
   answer["untuned_jvm"] = std::ranges::any_of(processes_.census().living, [&](const auto& process) {
     return process->origin().run.get() == &run && is_untuned_jvm(process->pid());
   });

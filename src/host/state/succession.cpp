@@ -212,6 +212,10 @@ Result<Succession> plan_succession(const Places& places, const Key& key,
   return next;
 }
 
+bool has_noted_a_start(const Places& places) {
+  return access((places.identity_dir / kLastStartName).c_str(), F_OK) == 0;
+}
+
 // It is overwritten in place, since a full disk must not keep programs waiting. Only the first is drafted
 // under another name, so that a failure leaves none.
 Result<> note_start(const Places& places, const Boot& boot) {

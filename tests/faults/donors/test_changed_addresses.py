@@ -1,4 +1,4 @@
-"""All donors restart at once with their stores, at other addresses."""
+"""Donors restart with their stores, at other addresses."""
 
 import signal
 import time
@@ -67,3 +67,28 @@ def test_a_host_finds_donors_that_return_to_its_seeds(make_rig):
     rig.await_health()
     restart_elsewhere(rig, 0)
     await_reads(rig, recorder)
+
+
+def test_a_donor_at_a_new_address_is_one_donor(rig):
+    rig._stop_sampling()
+    wait_until(lambda: all(rig.members_on_disk(donor) == set(rig.others(donor)) for donor in rig.donors))
+    rig.kill("donor3", signal_number=signal.SIGTERM)
+    rig.configure("donor3", listen="127.0.1.99:7400")
+    rig.revive("donor3")
+    rig.wait_for(lambda status: status["health"] == "ok" and len(status["donors"]) == 4)
+    wait_until(lambda: rig.cli("ok-to-stop", "donor3", check=False).returncode == 0, PATIENCE)
+
+
+def test_each_donor_whose_address_was_taken_is_shown(rig):
+    rig.kill("donor2", "donor3")
+    for donor in "donor2", "donor3":
+        rig._options[donor]["name"] = f"new-{donor}"
+        rig.start_node(donor, empty=True)
+
+    def await_displaced(names):
+        rig.wait_for(lambda status: names == [donor["name"] for donor in status["donors"]
+                                              if donor["address"].endswith(":0")])
+
+    await_displaced(["donor2", "donor3"])
+    rig.cli("forget", "donor3", "--force")
+    await_displaced(["donor2"])

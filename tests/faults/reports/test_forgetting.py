@@ -42,3 +42,36 @@ def test_only_the_boots_that_are_named_are_freed(own_network, make_cluster):
     assert "nothing is freed" in refusal(rig, "free-ended-boots", "--force", "--boots", f"{listed},host1")
     rig.cli("free-ended-boots", "--force", "--boots", listed)
     assert refusal(rig, "free-ended-boots").endswith(f"--force --boots {later}\n")
+
+
+def test_a_donor_keeps_the_rescues_of_a_boot_that_it_has_never_heard(make_rig):
+    rig = make_rig(donors=3)
+    rig.configure("donor2", free_ended_boots=True)
+    rig.restart("donor2")
+    rig.await_health()
+    rig.cut(["host0"], ["donor2"])
+    rig.restart("host0", empty=True)
+    wait_until(lambda: len(rig.node("host0").get("donors", [])) == 2, PATIENCE)
+    Holder(rig)
+    rig.kill("donor0")
+
+    def takes_rescues_for_ended():
+        assert "of an ended boot" not in rig.logs()["donor2"]
+        return [host["ended"] for host in rig.node("donor2").get("hosts", []) if host["copies"]]
+
+    assert wait_until(takes_rescues_for_ended, PATIENCE) == [False]
+
+
+def test_a_donor_that_a_host_knows_only_by_hearsay_can_be_forgotten(make_rig):
+    """The host misses the first command."""
+    rig = make_rig(donors=2, donor_mib=64)
+    rig.cut(["host0"], ["donor2"])
+    rig.add_donor(64)
+    wait_until(lambda: rig.node("host0").get("unheard_donors"), PATIENCE)
+    rig.kill("donor2")
+    rig.pause("host0")
+    rig.cli("forget", "donor2", "--force")
+    rig.resume("host0")
+    rig.await_problem("DONOR_DOWN")
+    rig.cli("forget", rig.address("donor2"), "--force")
+    rig.wait_for(lambda status: status["health"] == "ok" and not status["hosts"][0]["unheard_donors"])

@@ -1,4 +1,5 @@
 // What the controller tells `farfence explain`.
+#include <bit>
 #include <nlohmann/json.hpp>
 
 #include "host/cache/control/steering.h"
@@ -44,6 +45,15 @@ const char* describe(const QuotaMove& move) {
   return "a reservation or a new run needed room";
 }
 
+// The most that the ledger would grant the run, beside its headroom.
+uint64_t reservable_bytes(const Ledger& ledger, const RunEntry& run) {
+  uint64_t frames = 0;
+  for (uint64_t step = std::bit_floor(ledger.frames()); step != 0; step /= 2) {
+    if (ledger.check_room(run, frames + step + run.stated_headroom)) frames += step;
+  }
+  return frames * kPageBytes;
+}
+
 }  // namespace
 
 SteeredRun::Terms SteeredRun::Terms::of(const RunEntry& run) {
@@ -57,12 +67,14 @@ SteeredRun::Terms SteeredRun::Terms::of(const RunEntry& run) {
 nlohmann::json Steering::explain(const SteeredRun& steered) const {
   std::unique_lock lock(books_.mutex);
   const auto terms = SteeredRun::Terms::of(*steered.run);
+  const uint64_t reservable = reservable_bytes(books_.ledger, *steered.run);
   lock.unlock();
 
   uint64_t quota = 0;
   for (const Account* account : steered.accounts) quota += account->target();
   nlohmann::json answer = outline(steered, terms);
   answer["quota_bytes"] = quota * kPageBytes;
+  answer["reservable_bytes"] = reservable;
   answer["behaviour"] = describe(steered.behaviour());
   answer["curve"] = steered.outlook.lately(steered.tenant.stall.times(steered.unstalled / seconds_per_miss_),
                                            quota, controller_.sizes());
@@ -80,6 +92,8 @@ nlohmann::json Steering::explain_ended(const std::function<bool(std::string_view
   answer["mostly_scanned"] = steered->scanning_lead > 0;
   answer["curve"] = steered->outlook.overall(controller_.sizes());
   answer["ended_seconds_ago"] = to_seconds(now_ - steered->ended);
+  const std::unique_lock lock(books_.mutex);
+  answer["reservable_bytes"] = reservable_bytes(books_.ledger, RunEntry{});
   return answer;
 }
 

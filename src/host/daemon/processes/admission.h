@@ -41,6 +41,9 @@ class Admission {
   // So does the host.
   Result<> change_cache(Cache& cache, const std::function<Result<Revision>()>& revise);
 
+  // What the user may still reserve. `self` is the run whose reservation the new one replaces, if any.
+  [[nodiscard]] uint64_t left_to(uint32_t user, const Run* self) const;
+
  private:
   using Verdict = tl::expected<void, Refused>;
 
@@ -56,8 +59,6 @@ class Admission {
   // If the host and the run's cgroups have the memory for it.
   void displace_neighbours(const Run& run);
 
-  // `self` is the run whose reservation the new one replaces, if any.
-  [[nodiscard]] uint64_t left_to(uint32_t user, const Run* self) const;
   [[nodiscard]] Result<> check_user(uint32_t user, uint64_t reserve_bytes, const Run* self) const;
   [[nodiscard]] Result<> check_cgroups(int pid, const channel::RunSpec& spec, uint64_t standing_bytes,
                                        const Run* self) const;
