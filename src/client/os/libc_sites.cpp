@@ -8,7 +8,7 @@
 
 #include "client/os/byte_pairs.h"
 #include "client/os/instructions.h"
-#include "client/os/kernel.h"
+#include "client/os/pages.h"
 
 namespace farfence::client {
 namespace {
@@ -224,6 +224,26 @@ struct [[gnu::packed]] UnwindingEntry {
   uint32_t bytes;
 };
 
+Code segment_holding(const dl_phdr_info& object, uintptr_t address) {
+  for (const ElfW(Phdr) & segment : std::span(object.dlpi_phdr, object.dlpi_phnum)) {
+    const uintptr_t start = object.dlpi_addr + segment.p_vaddr;
+    if (segment.p_type == PT_LOAD && address - start < segment.p_memsz)
+      return {reinterpret_cast<uint8_t*>(start), segment.p_memsz};
+  }
+  return {};
+}
+
+bool lies_in(Code segment, std::span<const uint8_t> bytes) {
+  return bytes.data() >= segment.data() && std::to_address(bytes.end()) <= std::to_address(segment.end());
+}
+
+// Or else null.
+template <typename Record>
+const Record* readable_in(Code segment, const uint8_t* address) {
+  const auto* record = reinterpret_cast<const Record*>(address);
+  return lies_in(segment, {address, sizeof(Record)}) && is_readable_whole(record) ? record : nullptr;
+}
+
 }  // namespace
 
 bool Sites::add(Site site) {
@@ -233,17 +253,18 @@ bool Sites::add(Site site) {
 }
 
 LoadedCode LoadedCode::in_object(const dl_phdr_info& object, uintptr_t address) {
-  LoadedCode found;
-  for (const ElfW(Phdr) & segment : std::span(object.dlpi_phdr, object.dlpi_phnum)) {
-    const uintptr_t start = object.dlpi_addr + segment.p_vaddr;
-    if (segment.p_type == PT_GNU_EH_FRAME) found.origin = reinterpret_cast<uint8_t*>(start);
-    if (segment.p_type == PT_LOAD && address - start < segment.p_memsz)
-      found.code = {reinterpret_cast<uint8_t*>(start), segment.p_memsz};
-  }
-  if (found.code.empty()) return {};
-  const auto* header = reinterpret_cast<const UnwindingHeader*>(found.origin);
-  if (header != nullptr && header->encodings == UnwindingHeader::kUsualEncodings)
-    found.functions = {reinterpret_cast<const Function*>(header + 1), header->count};
+  LoadedCode found{.code = segment_holding(object, address)};
+  const std::span segments(object.dlpi_phdr, object.dlpi_phnum);
+  const auto table = std::ranges::find(segments, PT_GNU_EH_FRAME, &ElfW(Phdr)::p_type);
+  if (found.code.empty() || table == segments.end()) return found;
+
+  found.origin = reinterpret_cast<uint8_t*>(object.dlpi_addr + table->p_vaddr);
+  found.tables = segment_holding(object, object.dlpi_addr + table->p_vaddr);
+  const auto* header = readable_in<UnwindingHeader>(found.tables, found.origin);
+  if (header == nullptr || header->encodings != UnwindingHeader::kUsualEncodings) return found;
+  const Code index(found.origin + sizeof *header, header->count * sizeof(Function));
+  if (lies_in(found.tables, index) && are_readable(index))
+    found.functions = {reinterpret_cast<const Function*>(index.data()), header->count};
   return found;
 }
 
@@ -270,9 +291,10 @@ bool LoadedCode::is_in_other_instruction(const uint8_t* address) const {
   if (next == functions.begin()) return false;
   uint8_t* at = origin + std::prev(next)->start;
   const uint8_t* record = origin + std::prev(next)->unwinding;
-  const auto& entry = *reinterpret_cast<const UnwindingEntry*>(record);
-  const uint8_t* end = at + entry.bytes;
-  if (record + offsetof(UnwindingEntry, start) + entry.start != at || address >= end || at < code.data() ||
+  const auto* entry = readable_in<UnwindingEntry>(tables, record);
+  if (entry == nullptr) return false;
+  const uint8_t* end = at + entry->bytes;
+  if (record + offsetof(UnwindingEntry, start) + entry->start != at || address >= end || at < code.data() ||
       end > std::to_address(without_margins(code).end()))
     return false;
   while (at < end) {

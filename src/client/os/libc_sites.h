@@ -43,7 +43,8 @@ class Sites {
   size_t count_ = 0;
 };
 
-// One segment of a loaded object.
+// One segment of a loaded object, which need not be readable. Nor need its tables be whole: they may have
+// been stripped, or the program may have protected them.
 struct LoadedCode {
   // It has no functions if it has no table for unwinding, which tells where they start.
   static LoadedCode holding(uintptr_t address);
@@ -62,6 +63,7 @@ struct LoadedCode {
   };
 
   Code code;
+  Code tables;  // The segment that has `origin`.
   uint8_t* origin = nullptr;
   std::span<const Function> functions;
 };

@@ -3,6 +3,7 @@
 
 #include <cstring>
 #include <initializer_list>
+#include <span>
 
 #include "base/geometry.h"
 #include "client/os/kernel.h"
@@ -12,6 +13,13 @@ namespace farfence::client {
 constexpr size_t bytes_of(size_t pages) { return pages * kPageBytes; }
 constexpr size_t pages_for(size_t bytes) { return (bytes + kPageBytes - 1) / kPageBytes; }
 constexpr uintptr_t page_start(uintptr_t address) { return address / kPageBytes * kPageBytes; }
+
+// Whether all of these bytes can be read. Their pages are brought in.
+inline bool are_readable(std::span<const uint8_t> bytes) {
+  const auto address = reinterpret_cast<uintptr_t>(bytes.data());
+  return sys(SYS_madvise, page_start(address), (address % kPageBytes) + bytes.size(), MADV_POPULATE_READ) ==
+         0;
+}
 
 inline bool holds_zeros(uintptr_t address) {
   const auto* page = reinterpret_cast<const std::byte*>(address);

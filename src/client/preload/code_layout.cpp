@@ -39,6 +39,7 @@ char** given_arguments(const char* path, char** arguments) {
 // Most executables make no call of their own, and so need no filter.
 MaybeFailure guard_low_code(uintptr_t address) {
   const LoadedCode segment = LoadedCode::holding(address);
+  if (!are_readable(segment.code)) return guard_all_low_code();
   std::array<uint32_t, kMostSitesInFilter> sites{};
   size_t count = 0;
   const bool all_fit = for_each_call_site(segment.code, address, [&](uintptr_t site) {

@@ -30,6 +30,12 @@ bool maps_what_could_be_far(const SystemCall& call) {
 
 uintptr_t EarlyMemory::bottom_of_break() const { return arena_address_ + bytes_of(ProgramBreak::kFirstPage); }
 
+bool EarlyMemory::holds(uintptr_t address) const {
+  return address - bottom_of_break() < break_bytes_ ||
+         std::ranges::any_of(
+             plain_, [&](const PlainMapping& mapping) { return address - mapping.address < mapping.bytes; });
+}
+
 bool EarlyMemory::would_be_outgrown_by(const SystemCall& call) const {
   const size_t most = most_bytes();
   const size_t left = most - std::min(most, break_bytes_ + mapped_bytes_);

@@ -11,6 +11,8 @@ namespace farfence::client {
 
 class EarlyMemory {
  public:
+  [[nodiscard]] bool holds(uintptr_t address) const;
+
   // ---- Until the process attaches, while it has one thread.
 
   void choose_place() { arena_address_ = random_arena_address(); }

@@ -9,6 +9,7 @@
 #include <cstdarg>
 #include <mutex>
 
+#include "base/linux.h"
 #include "client/os/site_list.h"
 #include "client/preload/code_layout.h"
 #include "client/preload/early_memory.h"
@@ -68,10 +69,24 @@ void attach_if_needed_for(const SystemCall& call) {
     attach_now();
 }
 
+// Far memory lacks these features. A program asks once whether it has one, and counts on the answer. So each
+// fails as where Linux lacks it, even if it is tried on no memory, or on some that is not yet far.
+std::optional<long> refuse_missing_feature(const SystemCall& call) {
+  const auto stands_for_far_memory = [&] {
+    return call.arguments[1] == 0 || early_memory.holds(call.arguments[0]);
+  };
+  if (call.number == SYS_pkey_alloc) return -ENOSPC;
+  if (call.number == kernel::kSysMseal && stands_for_far_memory()) return -ENOSYS;
+  if (call.number == SYS_madvise && static_cast<int>(call.arguments[2]) == kernel::kMadvGuardInstall &&
+      stands_for_far_memory())
+    return -EINVAL;
+  return std::nullopt;
+}
+
 std::optional<long> serve_while_small(Attachment& attachment, SystemCall& call) {
   if (is_from_loader(call)) {
     const long address = own_system_call(call.number, call.arguments);
-    if (address < 0 || !may_make_unseen_calls(call, address)) return address;
+    if (address < 0 || !may_make_unseen_calls(call)) return address;
     attach_now();
     return admit_new_code(call) ? address : -EPERM;
   }
@@ -80,6 +95,8 @@ std::optional<long> serve_while_small(Attachment& attachment, SystemCall& call) 
 }
 
 std::optional<long> serve(Attachment& attachment, SystemCall& call) {
+  if (const auto refusal = is_small || heap_is_far ? refuse_missing_feature(call) : std::nullopt)
+    return refusal;
   attach_if_needed_for(call);
   if (is_small) return serve_while_small(attachment, call);
   if (!admit_new_code(call)) return -EPERM;

@@ -5,6 +5,7 @@
 #include <sched.h>
 #include <sys/auxv.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 
 #include "base/linux.h"
 #include "client/memory/window.h"
@@ -25,8 +26,29 @@ bool may_have_call(const LoadedCode& segment) {
   const auto is_no_call = [&](uintptr_t site) {
     return segment.is_in_other_instruction(reinterpret_cast<uint8_t*>(site - 2));
   };
-  return segment.code.size() > kMostBytesSearched ||
+  return segment.code.size() > kMostBytesSearched || !are_readable(segment.code) ||
          !for_each_call_site(segment.code, reinterpret_cast<uintptr_t>(segment.code.data()), is_no_call);
+}
+
+// The file stands for the loaded library, so its code and its table of functions must lie as they will in
+// memory.
+bool may_have_call(Code file, uint64_t code_offset) {
+  const auto& header = *reinterpret_cast<const ElfW(Ehdr)*>(file.data());
+  const auto has = [&](uint64_t offset, uint64_t bytes) {
+    return offset <= file.size() && bytes <= file.size() - offset;
+  };
+  if (!is_readable_whole(&header) || !has(header.e_phoff, header.e_phnum * sizeof(ElfW(Phdr)))) return true;
+  const dl_phdr_info object{.dlpi_addr = reinterpret_cast<uintptr_t>(file.data()),
+                            .dlpi_phdr = reinterpret_cast<const ElfW(Phdr)*>(file.data() + header.e_phoff),
+                            .dlpi_phnum = header.e_phnum};
+  std::optional<uintptr_t> code;
+  for (const ElfW(Phdr) & segment : std::span(object.dlpi_phdr, object.dlpi_phnum)) {
+    const bool is_code = segment.p_type == PT_LOAD && (segment.p_flags & PF_X) != 0;
+    if (!is_code && segment.p_type != PT_GNU_EH_FRAME) continue;
+    if (segment.p_vaddr != segment.p_offset || !has(segment.p_offset, segment.p_memsz)) return true;
+    if (is_code && page_start(segment.p_offset) == code_offset) code = object.dlpi_addr + segment.p_vaddr;
+  }
+  return !code || may_have_call(LoadedCode::in_object(object, *code));
 }
 
 // Those of libc and the loader are diverted, and the vDSO's only tell the time.
@@ -59,26 +81,17 @@ bool may_make_unseen_calls() {
   return dl_iterate_phdr(search, nullptr) != 0;
 }
 
-// The loader maps a library whole, and then each later segment over that. So its table of functions can be
-// read before its own turn if it lies in the file as it will in memory.
-bool may_make_unseen_calls(const SystemCall& call, uintptr_t address) {
-  static constinit uintptr_t library = 0;
+// The loader has yet to map the later segments, so this looks at the file.
+bool may_make_unseen_calls(const SystemCall& call) {
   const auto [hint, bytes, protection, flags, fd, offset] = call.arguments;
-  if ((flags & MAP_ANONYMOUS) == 0 && offset == 0) library = (protection & PROT_READ) != 0 ? address : 0;
   if ((protection & PROT_EXEC) == 0) return false;
-  if (protection != (PROT_READ | PROT_EXEC) || library != address - offset) return true;
-
-  const auto& header = *reinterpret_cast<const ElfW(Ehdr)*>(library);
-  const std::span segments(reinterpret_cast<const ElfW(Phdr)*>(library + header.e_phoff), header.e_phnum);
-  if (header.e_phoff + segments.size_bytes() > kPageBytes) return true;
-  const dl_phdr_info object{.dlpi_addr = library, .dlpi_phdr = segments.data(), .dlpi_phnum = header.e_phnum};
-  std::optional<uintptr_t> code;
-  for (const ElfW(Phdr) & segment : segments) {
-    const bool is_code = segment.p_type == PT_LOAD && (segment.p_flags & PF_X) != 0;
-    if ((is_code || segment.p_type == PT_GNU_EH_FRAME) && segment.p_vaddr != segment.p_offset) return true;
-    if (is_code && page_start(segment.p_offset) == offset) code = library + segment.p_vaddr;
-  }
-  return !code || may_have_call(LoadedCode::in_object(object, *code));
+  struct stat status{};
+  if (protection != (PROT_READ | PROT_EXEC) || sys(SYS_fstat, fd, &status) < 0) return true;
+  const long file = sys_mmap(0, status.st_size, PROT_READ, MAP_PRIVATE, static_cast<int>(fd));
+  if (file < 0) return true;
+  const bool found = may_have_call(Code(reinterpret_cast<uint8_t*>(file), status.st_size), offset);
+  sys(SYS_munmap, file, status.st_size);
+  return found;
 }
 
 bool must_attach_before(const SystemCall& call) {

@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/linux.h"
 #include "base/proc_files.h"
 #include "support/memory.h"
 #include "support/pattern.h"
@@ -150,6 +151,23 @@ TEST_F(Small, AttachesBeforeItChangesItsUser) {
 }
 
 TEST_F(Small, CannotLockAllItsFutureMemory) { EXPECT_EQ(mlockall(MCL_FUTURE), -1); }
+
+TEST_F(Small, IsNeverOfferedWhatFarMemoryLacks) {
+  const Bytes early = map(kPage);
+  const auto expect_refusals = [&] {
+    EXPECT_EQ(pkey_alloc(0, 0), -1);
+    EXPECT_EQ(errno, ENOSPC);
+    EXPECT_EQ(syscall(SYS_pkey_alloc, 0, 0), -1);
+    for (const Bytes tried : {Bytes(), early}) {
+      EXPECT_EQ(madvise(tried.data(), tried.size(), farfence::kernel::kMadvGuardInstall), -1);
+      EXPECT_EQ(syscall(farfence::kernel::kSysMseal, tried.data(), tried.size(), 0), -1);
+    }
+  };
+  expect_refusals();
+  EXPECT_FALSE(is_attached());
+  map(kLarge);
+  expect_refusals();
+}
 
 TEST_F(Small, AttachesBeforeALibraryWithInlineCalls) {
   ASSERT_NE(dlopen("libacl.so.1", RTLD_NOW), nullptr);
