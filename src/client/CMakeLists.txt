@@ -5,11 +5,11 @@ function(farfence_loaded_code target)
                                            -fvisibility=hidden -fvisibility-inlines-hidden -ffunction-sections)
 endfunction()
 
-function(farfence_loaded_library target exports)
+function(farfence_loaded_library target)
   add_library(${target} SHARED ${ARGN} $<TARGET_OBJECTS:farfence_client> $<TARGET_OBJECTS:farfence_door>)
   farfence_loaded_code(${target})
   target_link_options(${target} PRIVATE -fno-sanitize=all -static-libstdc++ -static-libgcc
-    LINKER:-z,now,-z,nodelete,-z,defs,--gc-sections,--as-needed,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/${exports})
+    LINKER:-z,now,-z,nodelete,-z,defs,--gc-sections,--as-needed,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 endfunction()
 
 # What all of the library, the preload and the launcher need.
@@ -25,7 +25,7 @@ add_library(farfence_client OBJECT
   os/message.cpp os/mutex.cpp)
 farfence_loaded_code(farfence_client)
 
-farfence_loaded_library(farfence exports.map)
+farfence_loaded_library(farfence)
 target_include_directories(farfence PUBLIC ${PROJECT_SOURCE_DIR}/include)
 
 add_library(farfence_static STATIC $<TARGET_OBJECTS:farfence_client> $<TARGET_OBJECTS:farfence_door>)
@@ -35,11 +35,11 @@ set_target_properties(farfence_static PROPERTIES OUTPUT_NAME farfence ARCHIVE_OU
 add_library(farfence_invitation OBJECT preload/environment.cpp preload/executable.cpp traps/rings.cpp)
 farfence_loaded_code(farfence_invitation)
 
-add_library(farfence_detours OBJECT os/instructions.cpp os/libc_detours.cpp os/libc_sites.cpp os/site_list.cpp
-  traps/programs_filter.cpp)
+add_library(farfence_detours OBJECT os/instructions.cpp os/libc_detours.cpp os/libc_names.cpp os/libc_sites.cpp
+  os/site_list.cpp traps/programs_filter.cpp)
 farfence_loaded_code(farfence_detours)
 
-farfence_loaded_library(farfence-preload preload/exports.map
+farfence_loaded_library(farfence-preload
   $<TARGET_OBJECTS:farfence_invitation> $<TARGET_OBJECTS:farfence_detours>
   memory/memory_calls.cpp memory/mover.cpp memory/remap.cpp
   preload/code_layout.cpp preload/exec.cpp preload/fork.cpp preload/heaps.cpp preload/nudges.cpp preload/placement.cpp preload/preload.cpp

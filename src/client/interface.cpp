@@ -1,9 +1,12 @@
 // farfence.h, apart from the hints.
+#include <elf.h>
+
 #include <algorithm>
 #include <cstdlib>
 #include <mutex>
 
 #include "client/attachment.h"
+#include "client/os/libc_names.h"
 #include "client/standalone.h"
 #include "farfence.h"
 
@@ -21,14 +24,15 @@ MaybeFailure attach_with(std::string_view stated) {
     return Failure{FARFENCE_ERROR_INVALID, Message({"an option needs a later release of libfarfence"})};
   farfence_options options{};
   std::copy_n(stated.begin(), std::min(stated.size(), sizeof options), reinterpret_cast<char*>(&options));
-  const std::string_view name = options.name != nullptr ? options.name : program_invocation_short_name;
+  const std::string_view name = options.name != nullptr ? options.name : program_name;
   if (options.name != nullptr && name.size() > Name::kCapacity) {
     return Failure{FARFENCE_ERROR_INVALID, Message({"a name can have 64 bytes at most"})};
   }
   const auto run_class = static_cast<channel::Class>(options.run_class);
   if (run_class > channel::Class::batch)
     return Failure{FARFENCE_ERROR_INVALID, Message({"there is no such class"})};
-  const char* path = options.socket_path != nullptr ? options.socket_path : secure_getenv("FARFENCE_SOCKET");
+  const char* path = options.socket_path;
+  if (path == nullptr && auxiliary_value(AT_SECURE) == 0) path = std::getenv("FARFENCE_SOCKET");
 
   Invitation invitation;
   const channel::RunSpec spec{.name = Name::from(name),

@@ -53,17 +53,13 @@ def test_examples(cluster):
     assert execute([BUILD / "examples" / "word_count"], env=cluster.env(), input="b a b").stdout == "1 a\n2 b\n"
 
 
-@pytest.mark.parametrize("library, others", [
-    ("libfarfence.so", []),
-    ("libfarfence-preload.so", ["FARFENCE", "GLIBC_2.2.5", "daemon@GLIBC_2.2.5", "fork", "forkpty", "malloc_trim",
-                                "msync", "prctl", "setegid", "seteuid", "setgid", "setregid", "setresgid", "setresuid",
-                                "setreuid", "setuid", "sigaltstack", "syscall"])])
-def test_needs_only_libc_and_exports_only_its_interface(library, others):
+@pytest.mark.parametrize("library", ["libfarfence.so", "libfarfence-preload.so"])
+def test_needs_only_libc_and_exports_only_its_interface(library):
     path = BUILD / "lib" / library
     needed = re.findall(r"NEEDED.*\[(.*)\]", execute(["readelf", "-d", path]).stdout)
     assert set(needed) - {"ld-linux-x86-64.so.2"} == {"libc.so.6"}
     exported = execute(["nm", "-D", "--defined-only", "--just-symbols", path]).stdout.split()
-    assert [name.split("@@")[0] for name in exported if not name.startswith("farfence_")] == others
+    assert [name for name in exported if not name.startswith("farfence_")] == []
 
 
 def test_python_loads_it(cluster):

@@ -2,14 +2,18 @@
 // farfence_detour. That comes back to the `syscall` if the handler declines, or else after it.
 //
 // A store to the pending robust mutex is diverted to a thunk that makes it and calls farfence_after_store.
+//
+// The entry of a replaced function leads to a thunk that jumps on. The rest of that thunk is the way back in.
 #include "client/os/libc_detours.h"
 
 #include <gnu/libc-version.h>
 
 #include <algorithm>
 #include <new>
+#include <ranges>
 
 #include "client/os/instructions.h"
+#include "client/os/libc_names.h"
 #include "client/os/pages.h"
 #include "client/os/site_list.h"
 
@@ -98,13 +102,17 @@ struct [[gnu::packed, gnu::may_alias]] Jump {
   int32_t distance;
 };
 
+struct [[gnu::packed]] LongJump {
+  uint16_t move_to_r11 = 0xbb49;
+  void* target;
+  std::array<uint8_t, 3> jump_to_r11{0x41, 0xff, 0xe3};
+};
+
 // What follows the displaced instructions in each kind of thunk.
 struct [[gnu::packed]] AfterCallSite {
   uint16_t move_to_rcx = 0xb948;
   uint8_t* instruction;
-  uint16_t move_to_r11 = 0xbb49;
-  void (*detour)() = farfence_detour;
-  std::array<uint8_t, 3> jump_to_r11{0x41, 0xff, 0xe3};
+  LongJump onward{.target = reinterpret_cast<void*>(&farfence_detour)};
 };
 
 struct [[gnu::packed]] AfterStore {
@@ -143,15 +151,16 @@ long map_thunks_near(std::span<uint8_t> code) {
   return -ENOMEM;
 }
 
-long protect_sites(const Sites& calls, const Sites& stores, int protection) {
-  const uint8_t* first = calls.all().front().displaced.data();
-  const uint8_t* last = calls.all().back().displaced.data();
-  for (const Site& store : stores.all()) {
-    first = std::min<const uint8_t*>(first, store.displaced.data());
-    last = std::max<const uint8_t*>(last, store.displaced.data());
+using SiteLists = std::initializer_list<std::span<const Site>>;
+
+long protect_sites(SiteLists lists, int protection) {
+  uintptr_t first = UINTPTR_MAX;
+  uintptr_t last = 0;
+  for (const Site& site : std::views::join(lists)) {
+    first = std::min(first, reinterpret_cast<uintptr_t>(site.displaced.data()));
+    last = std::max(last, reinterpret_cast<uintptr_t>(site.displaced.data()));
   }
-  const uintptr_t start = page_start(reinterpret_cast<uintptr_t>(first));
-  return sys(SYS_mprotect, start, reinterpret_cast<uintptr_t>(last) + sizeof(Jump) - start, protection);
+  return sys(SYS_mprotect, page_start(first), last + sizeof(Jump) - page_start(first), protection);
 }
 
 Jump jump_at(const void* place, const void* target) {
@@ -185,24 +194,28 @@ void write_thunks(const Sites& calls, const Sites& stores, uint8_t* thunk) {
   }
 }
 
-MaybeFailure divert(Code code, const Sites& calls, const Sites& stores) {
+// `write` makes a thunk for each site, in order.
+MaybeFailure divert(Code code, SiteLists sites, const auto& write) {
   const long pages = map_thunks_near(code);
   if (pages < 0) return kernel_failure("map a page near the C library", pages);
   auto* thunk = reinterpret_cast<uint8_t*>(pages);
-  write_thunks(calls, stores, thunk);
+  write(thunk);
   long result = sys(SYS_mprotect, pages, kThunksBytes, PROT_READ | PROT_EXEC);
-  if (result == 0) result = protect_sites(calls, stores, kReadWrite | PROT_EXEC);
+  if (result == 0) result = protect_sites(sites, kReadWrite | PROT_EXEC);
   if (result < 0)
     return kernel_failure("change the C library's code (is MemoryDenyWriteExecute on?)", result);
 
-  for (const Sites* sites : {&calls, &stores}) {
-    for (const Site& site : sites->all()) {
-      *reinterpret_cast<Jump*>(site.displaced.data()) = jump_at(site.displaced.data(), thunk);
-      thunk += kThunkBytes;
-    }
+  for (const Site& site : std::views::join(sites)) {
+    *reinterpret_cast<Jump*>(site.displaced.data()) = jump_at(site.displaced.data(), thunk);
+    thunk += kThunkBytes;
   }
-  protect_sites(calls, stores, PROT_READ | PROT_EXEC);
+  protect_sites(sites, PROT_READ | PROT_EXEC);
   return std::nullopt;
+}
+
+MaybeFailure divert(Code code, const Sites& calls, const Sites& stores) {
+  return divert(code, {calls.all(), stores.all()},
+                [&](uint8_t* thunks) { write_thunks(calls, stores, thunks); });
 }
 
 }  // namespace
@@ -271,7 +284,7 @@ MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler, Stor
   if (!find_libc_sites(numbers, site_list, sites)) {
     return Failure{
         FARFENCE_ERROR_SYSTEM,
-        Message({"this build of glibc ", gnu_get_libc_version(),
+        Message({"this build of glibc ", libcs_own<decltype(gnu_get_libc_version)>("gnu_get_libc_version")(),
                  " is not supported: its memory system calls and robust mutexes cannot all be diverted"})};
   }
 
@@ -281,6 +294,27 @@ MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler, Stor
   loaders_code = loader.code;
   if (auto failure = divert(libc.code, sites.calls, sites.stores)) return failure;
   return divert(loader.code, sites.loaders_calls, {});
+}
+
+MaybeFailure replace_in_libc(std::span<const Replacement> replacements, bool& missed_any) {
+  Sites entries;
+  std::array<const Replacement*, Sites::kMost> by_entry{};
+  for (const Replacement& replacement : replacements) {
+    void* const function = find_in_libc(replacement.name);
+    replacement.set_original(function);
+    by_entry[entries.all().size()] = &replacement;
+    const Site entry = entry_of(function);
+    missed_any |= entry.displaced.empty() || !entries.add(entry);
+  }
+  return divert(detoured_code, {entries.all()}, [&](uint8_t* thunk) {
+    for (size_t index = 0; index < entries.all().size(); ++index, thunk += kThunkBytes) {
+      new (thunk) LongJump{.target = by_entry[index]->function};
+      by_entry[index]->set_original(thunk + sizeof(LongJump));
+      const Site& entry = entries.all()[index];
+      uint8_t* const end = repeat(entry, thunk + sizeof(LongJump));
+      new (end) Jump(jump_at(end, std::to_address(entry.displaced.end())));
+    }
+  });
 }
 
 }  // namespace farfence::client

@@ -1,9 +1,11 @@
 // Diverts chosen system calls of the C library, at the instruction that makes them.
 //
 // Replacing symbols would miss the calls that libc makes to itself: malloc's mmap and brk, daemon's fork,
-// posix_spawn's execve. A detour sees them all, with the kernel's own arguments and results.
+// posix_spawn's execve. It would miss those through libc's handle, and hide a library's own use of the name.
+// A detour sees them all, with the kernel's own arguments and results.
 #pragma once
 
+#include <cstring>
 #include <optional>
 #include <span>
 
@@ -41,5 +43,25 @@ bool is_from_loader(const SystemCall& call);
 // kPendingMutexOffset, which other kinds of mutex never come to.
 MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler, StoreHandler after_pending,
                          std::string_view site_list = {});
+
+// A function that is to run in place of one of libc's, whoever calls that.
+struct Replacement {
+  // `original` will be given a way to call libc's.
+  template <typename Function>
+  Replacement(std::string_view its_name, Function* own, std::type_identity_t<Function>** original = nullptr)
+      : name(its_name), function(reinterpret_cast<void*>(own)), libcs(static_cast<void*>(original)) {}
+
+  void set_original(void* address) const {
+    if (libcs != nullptr) std::memcpy(libcs, static_cast<const void*>(&address), sizeof address);
+  }
+
+  std::string_view name;
+  void* function;
+  void* libcs;
+};
+
+// Likewise once. A function is left alone if a debugger has a breakpoint at its entry, and `missed_any` is
+// set.
+MaybeFailure replace_in_libc(std::span<const Replacement> replacements, bool& missed_any);
 
 }  // namespace farfence::client

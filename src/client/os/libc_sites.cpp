@@ -1,6 +1,5 @@
 #include "client/os/libc_sites.h"
 
-#include <gnu/libc-version.h>
 #include <link.h>
 
 #include <bitset>
@@ -8,6 +7,7 @@
 
 #include "client/os/byte_pairs.h"
 #include "client/os/instructions.h"
+#include "client/os/libc_names.h"
 #include "client/os/pages.h"
 
 namespace farfence::client {
@@ -17,6 +17,7 @@ constexpr int kRax = 0;
 constexpr int kRsi = 6;
 constexpr int kMemory = 16;  // As if it were a register.
 constexpr int kNoCall = -1;
+constexpr uint8_t kBreakpoint = 0xcc;
 
 // Leaves out the very ends, so that the bytes around a place may be read.
 Code without_margins(Code code) {
@@ -278,11 +279,11 @@ LoadedCode LoadedCode::holding(uintptr_t address) {
     found = in_object(*object, wanted);
     return found.code.empty() ? 0 : 1;
   };
-  dl_iterate_phdr(look_in_object, &search);
+  for_each_object(look_in_object, &search);
   return search.found;
 }
 
-LoadedCode LoadedCode::of_libc() { return holding(reinterpret_cast<uintptr_t>(&gnu_get_libc_version)); }
+LoadedCode LoadedCode::of_libc() { return holding(reinterpret_cast<uintptr_t>(find_in_libc("fork"))); }
 LoadedCode LoadedCode::of_loader() { return holding(_r_debug.r_brk); }
 
 // Only a function whose bounds are recorded, and which decodes to its very end, is trusted to hold no data.
@@ -320,6 +321,17 @@ bool find_calls(const LoadedCode& libc, std::span<const int> numbers, Sites& sit
     function = libc.function_at(at);
     return !may_have_wanted_call(function, wanted) || CallFinder(function, wanted).find(sites);
   });
+}
+
+Site entry_of(void* function) {
+  auto* const start = static_cast<uint8_t*>(function);
+  uint8_t* end = start;
+  while (end < start + Site::kLeastBytes) {
+    const std::optional<Instruction> next = decode(end);
+    if (!next || next->jump != Instruction::Jump::none || next->is(kBreakpoint)) return {};
+    end = next->end;
+  }
+  return {{start, end}};
 }
 
 bool find_pending_stores(const LoadedCode& libc, Sites& sites) {

@@ -4,8 +4,9 @@
 // for, however the compiler brought that number to %eax. If a function cannot be decoded, or a wanted call
 // leaves no room for a jump, the search fails: libc is never diverted in part.
 //
-// Three kinds of call take their number from outside their function. `syscall` is replaced by name. So is
-// `msync`, our only call among those that can be cancelled. The third kind only changes identities.
+// Some calls take their number from outside their function: that of `syscall`, those that can be cancelled,
+// and those that change every thread's identity. The functions that make them are diverted at their entry
+// instead.
 #pragma once
 
 #include <array>
@@ -71,6 +72,9 @@ struct LoadedCode {
 // Each site ends at a `syscall`. Futex calls for priority inheritance are always wanted. These return false
 // on failure, and add their sites in order.
 bool find_calls(const LoadedCode& libc, std::span<const int> numbers, Sites& sites);
+
+// The first instructions of a function. They are empty if they cannot run elsewhere.
+Site entry_of(void* function);
 
 // Each site is one store to the pending robust mutex.
 bool find_pending_stores(const LoadedCode& libc, Sites& sites);

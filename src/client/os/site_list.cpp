@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "base/release.h"
+#include "client/os/libc_names.h"
 
 namespace farfence::client {
 namespace {
@@ -35,7 +36,7 @@ std::string_view build_id_of(const LoadedCode& code) {
     }
     return 1;
   };
-  dl_iterate_phdr(look_in_object, &search);
+  for_each_object(look_in_object, &search);
   return search.second;
 }
 

@@ -1,10 +1,10 @@
 #include "client/preload/code_layout.h"
 
 #include <link.h>
-#include <sys/auxv.h>
 #include <sys/personality.h>
 
 #include "client/os/byte_pairs.h"
+#include "client/os/libc_names.h"
 #include "client/os/pages.h"
 #include "client/preload/executable.h"
 #include "client/traps/call_filter.h"
@@ -112,9 +112,9 @@ bool admit_new_code(const SystemCall& call) {
 void leave_legacy_layout(char** arguments, char** environment) {
   if (!is_in_legacy_layout(reinterpret_cast<uintptr_t>(&leave_legacy_layout))) return;
   const long personality = own_personality();
-  const bool has_interpreter = getauxval(AT_BASE) != 0;  // Or else the loader was run by name.
+  const bool has_interpreter = auxiliary_value(AT_BASE) != 0;  // Or else the loader was run by name.
   if (personality < 0 || (personality & kLayoutForStatic) != kLayoutForStatic || !has_interpreter) return;
-  const auto* path = reinterpret_cast<const char*>(getauxval(AT_EXECFN));
+  const auto* path = reinterpret_cast<const char*>(auxiliary_value(AT_EXECFN));
   char** given = given_arguments(path, arguments);
   if (sys(SYS_personality, personality & ~kLayoutForStatic) >= 0 && given != nullptr)
     sys(SYS_execve, path, given, environment);
@@ -125,7 +125,7 @@ MaybeFailure guard_loaded_code() {
   const auto guard = [](dl_phdr_info* object, size_t, void* result) {
     return (*static_cast<MaybeFailure*>(result) = guard_object(*object)) ? 1 : 0;
   };
-  dl_iterate_phdr(guard, &failure);
+  for_each_object(guard, &failure);
   return failure;
 }
 

@@ -14,6 +14,7 @@ inline constexpr std::array kDivertedCalls{
     SYS_exit,          SYS_rt_sigaction,    SYS_rt_sigprocmask, SYS_execve,
     SYS_execveat,      SYS_set_robust_list, SYS_unshare,        SYS_close_range,
     SYS_brk,           SYS_capset,          SYS_clone3,         SYS_mlockall,
-    SYS_chroot,        SYS_pivot_root,      SYS_pkey_alloc};
+    SYS_chroot,        SYS_pivot_root,      SYS_pkey_alloc,     SYS_prctl,
+    SYS_sigaltstack};
 
 }  // namespace farfence::client

@@ -82,7 +82,7 @@ struct Environment {
     }
     if (preloaded && listed.empty()) {
       if (!preloads.empty()) *end++ = ':';
-      end = stpcpy(end, own_library);
+      end = std::ranges::copy(std::string_view(own_library), end).out;
     }
     *end = '\0';
 

@@ -244,13 +244,13 @@ bool await_repairs(Attachment& attachment) {
 
 }  // namespace
 
-int fork_through_libc(Attachment& attachment, int (*call)(const void*), const void* argument) {
+int fork_through_libc(Attachment& attachment, int (*libcs_fork)()) {
   constexpr int kMostRepeats = 8;
   const int programs_errno = errno;
   const Attempt outer = attempt;  // A signal's handler may fork too.
   for (int repeats = 0; await_repairs(attachment); ++repeats) {
     attempt = repeats < kMostRepeats ? Attempt::may_give_up : Attempt::must_wait;
-    const int result = call(argument);
+    const int result = libcs_fork();
     if (std::exchange(attempt, outer) != Attempt::gave_up || result >= 0) return result;
     errno = programs_errno;
   }

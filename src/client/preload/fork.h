@@ -25,10 +25,10 @@
 
 namespace farfence::client {
 
-// Calls a function of libc's that forks. By the time of the system call, libc and the program's allocator
+// Calls libc's own fork. By the time of the system call, libc and the program's allocator
 // have taken every lock of malloc. So step 0 comes first, and again if that call finds that a donor has
 // failed.
-int fork_through_libc(Attachment& attachment, int (*call)(const void*), const void* argument);
+int fork_through_libc(Attachment& attachment, int (*libcs_fork)());
 
 // For fork and clone.
 std::optional<long> handle_fork(Attachment& attachment, SystemCall& call);

@@ -1,6 +1,5 @@
 #include "client/preload/identity_calls.h"
 
-#include <dlfcn.h>
 #include <unistd.h>
 
 #include <mutex>
@@ -12,14 +11,6 @@ namespace {
 
 constinit CallWatcher before_change_of_user = nullptr;
 
-template <auto kReplacement>
-constinit decltype(kReplacement) next = nullptr;
-
-template <auto kReplacement>
-void find_next(const char* name) {
-  next<kReplacement> = reinterpret_cast<decltype(kReplacement)>(dlsym(RTLD_NEXT, name));
-}
-
 void have_evictor_follow() {
   Attachment* attachment = current_attachment();
   if (attachment == nullptr || !attachment->is_own_process()) return;
@@ -27,33 +18,43 @@ void have_evictor_follow() {
   attachment->host.evictor.follow(Identity::of_this_thread());
 }
 
-template <auto kReplacement, typename... Ids>
-int change_ids(Ids... ids) {
-  const int result = next<kReplacement>(ids...);
-  if (result == 0) have_evictor_follow();
-  return result;
-}
+enum class Kind : uint8_t { user, group };
+enum class Form : uint8_t { plain, effective, real_and_effective, all_three };
 
-template <auto kReplacement, typename... Ids>
-int change_user(Ids... ids) {
-  SystemCall call{.number = SYS_setresuid, .arguments = {UINT32_MAX, UINT32_MAX, UINT32_MAX}};
-  std::ranges::copy(std::array{ids...}, call.arguments.begin());
-  before_change_of_user(call);
-  return change_ids<kReplacement>(ids...);
-}
+// One of libc's eight functions.
+template <Kind kKind, Form kForm, typename... Ids>
+struct IdChange {
+  static Replacement named(std::string_view name) { return {name, make, &original}; }
+
+  static int make(Ids... ids) {
+    if (kKind == Kind::user) {
+      SystemCall call{.number = SYS_setresuid, .arguments = {UINT32_MAX, UINT32_MAX, UINT32_MAX}};
+      std::ranges::copy(std::array{ids...}, call.arguments.begin());
+      before_change_of_user(call);
+    }
+    const int result = original(ids...);
+    if (result == 0) have_evictor_follow();
+    return result;
+  }
+
+  static inline constinit std::add_pointer_t<int(Ids...)> original = nullptr;
+};
 
 }  // namespace
 
-void find_identity_functions(CallWatcher before) {
+MaybeFailure replace_identity_functions(CallWatcher before, bool& missed_any) {
+  using enum Kind;
+  using enum Form;
   before_change_of_user = before;
-  find_next<&setuid>("setuid");
-  find_next<&seteuid>("seteuid");
-  find_next<&setreuid>("setreuid");
-  find_next<&setresuid>("setresuid");
-  find_next<&setgid>("setgid");
-  find_next<&setegid>("setegid");
-  find_next<&setregid>("setregid");
-  find_next<&setresgid>("setresgid");
+  const std::array replacements{IdChange<user, plain, uid_t>::named("setuid"),
+                                IdChange<user, effective, uid_t>::named("seteuid"),
+                                IdChange<user, real_and_effective, uid_t, uid_t>::named("setreuid"),
+                                IdChange<user, all_three, uid_t, uid_t, uid_t>::named("setresuid"),
+                                IdChange<group, plain, gid_t>::named("setgid"),
+                                IdChange<group, effective, gid_t>::named("setegid"),
+                                IdChange<group, real_and_effective, gid_t, gid_t>::named("setregid"),
+                                IdChange<group, all_three, gid_t, gid_t, gid_t>::named("setresgid")};
+  return replace_in_libc(replacements, missed_any);
 }
 
 // The first thread stands for the process, as it does in /proc.
@@ -64,33 +65,3 @@ long handle_identity_call(const SystemCall& call) {
 }
 
 }  // namespace farfence::client
-
-using farfence::client::change_ids;
-using farfence::client::change_user;
-
-extern "C" {
-
-[[gnu::visibility("default")]] int setuid(uid_t user) noexcept { return change_user<&setuid>(user); }
-
-[[gnu::visibility("default")]] int seteuid(uid_t user) noexcept { return change_user<&seteuid>(user); }
-
-[[gnu::visibility("default")]] int setreuid(uid_t real, uid_t effective) noexcept {
-  return change_user<&setreuid>(real, effective);
-}
-
-[[gnu::visibility("default")]] int setresuid(uid_t real, uid_t effective, uid_t saved) noexcept {
-  return change_user<&setresuid>(real, effective, saved);
-}
-
-[[gnu::visibility("default")]] int setgid(gid_t group) noexcept { return change_ids<&setgid>(group); }
-
-[[gnu::visibility("default")]] int setegid(gid_t group) noexcept { return change_ids<&setegid>(group); }
-
-[[gnu::visibility("default")]] int setregid(gid_t real, gid_t effective) noexcept {
-  return change_ids<&setregid>(real, effective);
-}
-
-[[gnu::visibility("default")]] int setresgid(gid_t real, gid_t effective, gid_t saved) noexcept {
-  return change_ids<&setresgid>(real, effective, saved);
-}
-}

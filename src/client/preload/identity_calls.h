@@ -7,9 +7,9 @@ namespace farfence::client {
 
 using CallWatcher = void (*)(const SystemCall&);
 
-// Once. libc's functions that change every thread's ids are replaced by name, since they have no detour.
-// `before` is shown each change of user, as a call of setresuid.
-void find_identity_functions(CallWatcher before);
+// Once, for libc's functions that change every thread's ids. `before` is shown each change of user, as a call
+// of setresuid.
+MaybeFailure replace_identity_functions(CallWatcher before, bool& missed_any);
 
 // For a system call that changes the ids or capabilities of one thread.
 long handle_identity_call(const SystemCall& call);

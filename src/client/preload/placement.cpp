@@ -1,12 +1,12 @@
 #include "client/preload/placement.h"
 
 #include <link.h>
-#include <sys/auxv.h>
 
 #include <cstring>
 #include <mutex>
 
 #include "client/memory/spare_mappings.h"
+#include "client/os/libc_names.h"
 #include "client/preload/heaps.h"
 #include "client/preload/served_calls.h"
 #include "client/traps/go_runtime.h"
@@ -25,7 +25,7 @@ bool is_for_code_nearby(uintptr_t hint, size_t bytes) {
   constexpr uintptr_t kReach = uintptr_t{1} << 31;
   const auto is_near = [&](uintptr_t code) { return hint - code + kReach < 2 * kReach; };
   return hint != 0 && bytes <= kMostBytes &&
-         (is_near(getauxval(AT_PHDR)) || is_near(reinterpret_cast<uintptr_t>(&divide_arena)));
+         (is_near(auxiliary_value(AT_PHDR)) || is_near(reinterpret_cast<uintptr_t>(&divide_arena)));
 }
 
 // Newer JVMs demand the low addresses that older ones hinted at. Both do without them if they must. ZGC's are
@@ -36,7 +36,7 @@ bool is_for_low_java_heap(uintptr_t address, int protection, int flags) {
     return std::strstr(object->dlpi_name, "/libjvm.so") != nullptr ? 1 : 0;
   };
   return flags == (kAnonymous | MAP_FIXED_NOREPLACE) && protection == PROT_NONE && address < kBelowZgc &&
-         dl_iterate_phdr(is_jvm, nullptr) != 0;
+         for_each_object(is_jvm, nullptr) != 0;
 }
 
 // InnoDB, .NET, GHC and Kuzu map more than fits, and use it from the bottom. So it begins in the arena.
@@ -87,7 +87,7 @@ void notice_if_local(const Arena& arena, uintptr_t address, size_t bytes, int pr
   const char* cause = is_code                      ? "is writable and executable"
                       : (flags & MAP_HUGETLB) != 0 ? "has huge pages"
                                                    : "must be at certain addresses";
-  complain({program_invocation_short_name, " maps much memory that ", cause, ", and so stays local"});
+  complain({program_name, " maps much memory that ", cause, ", and so stays local"});
 }
 
 }  // namespace
@@ -109,7 +109,7 @@ std::optional<long> place_mapping(Attachment& attachment, SystemCall& call) {
 void notice_go_without_cgo(const SystemCall& call) {
   const auto* action = reinterpret_cast<const SignalAction*>(call.arguments[1]);
   if (call.instruction == 0 && is_readable(action) && is_undiverted_go(action->handler))
-    complain({program_invocation_short_name, " is a Go program without cgo, and so its heap stays local"});
+    complain({program_name, " is a Go program without cgo, and so its heap stays local"});
 }
 
 }  // namespace farfence::client

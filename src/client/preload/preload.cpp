@@ -2,14 +2,13 @@
 // forks and memory calls. Unless the heap is to stay local, it also attaches, at once or when the process
 // ceases to be small. From then on new private anonymous mappings and the program break are far. The program
 // keeps its allocator.
-#include <dlfcn.h>
 #include <malloc.h>
-#include <pty.h>
+#include <pthread.h>
 
-#include <cstdarg>
 #include <mutex>
 
 #include "base/linux.h"
+#include "client/os/libc_names.h"
 #include "client/os/site_list.h"
 #include "client/preload/code_layout.h"
 #include "client/preload/early_memory.h"
@@ -39,9 +38,8 @@ constinit bool is_small = false;
 constinit EarlyMemory early_memory;
 constinit ProgramBreak program_break;
 constinit ZeroedPurges zeroed_purges;
-constinit decltype(&malloc_trim) next_malloc_trim = nullptr;
-constinit decltype(&fork) next_fork = nullptr;
-constinit decltype(&forkpty) next_forkpty = nullptr;
+constinit std::add_pointer_t<int(size_t)> libcs_malloc_trim = nullptr;
+constinit std::add_pointer_t<int()> libcs_fork = nullptr;
 
 bool grows_thread_heap(const Arena& arena, const SystemCall& call) {
   const uintptr_t last_byte = call.arguments[0] + call.arguments[1] - 1;
@@ -157,9 +155,10 @@ void attach_patiently(Attachment& attachment) {
 // Giving memory back costs a call to the daemon, and touching it again a fault, so glibc starts at the
 // thresholds that it would otherwise grow to.
 void tune_malloc() {
-  mallopt(M_MMAP_THRESHOLD, 32 << 20);
-  mallopt(M_TRIM_THRESHOLD, 64 << 20);
-  mallopt(M_TOP_PAD, kTopPadBytes);
+  auto* const set_option = libcs_own<decltype(mallopt)>("mallopt");
+  set_option(M_MMAP_THRESHOLD, 32 << 20);
+  set_option(M_TRIM_THRESHOLD, 64 << 20);
+  set_option(M_TOP_PAD, kTopPadBytes);
 }
 
 // Under ProcessState::attaching.
@@ -176,11 +175,12 @@ void make_heap_far(Attachment& attachment) {
   offer_thread_for_nudges(attachment);
 }
 
-void start_heap() {
+void start_heap(bool misses_functions) {
   early_memory.choose_place();
   is_small = true;
-  if (runs_invitation.hello.spec.attaches_late == 0 || may_make_unseen_calls()) attach_now();
-  brk(reinterpret_cast<void*>(early_memory.bottom_of_break()));  // libc remembers the break.
+  if (runs_invitation.hello.spec.attaches_late == 0 || misses_functions || may_make_unseen_calls())
+    attach_now();
+  libcs_own<int(uintptr_t)>("brk")(early_memory.bottom_of_break());  // libc remembers the break.
   tune_malloc();
 }
 
@@ -194,6 +194,38 @@ MaybeFailure attach_when_asked(const Invitation& programs) {
   const MaybeFailure failure = join(*own_attachment, chosen);
   if (!failure) offer_thread_for_nudges(*own_attachment);
   return failure;
+}
+
+// ---- In place of libc's functions.
+
+// Variable arguments lie just where these do.
+long own_syscall(long number, uint64_t first, uint64_t second, uint64_t third, uint64_t fourth,
+                 uint64_t fifth, uint64_t sixth) {
+  SystemCall call{.number = number, .arguments = {first, second, third, fourth, fifth, sixth}};
+  const std::optional<long> served = handle_preloaded_call(call);
+  const long result = served ? *served : raw_system_call(number, call.arguments);
+  if (result >= 0 || result < -4095) return result;
+  errno = static_cast<int>(-result);
+  return -1;
+}
+
+int own_msync(uintptr_t address, size_t bytes, int flags) {
+  libcs_own<decltype(pthread_testcancel)>("pthread_testcancel")();
+  return static_cast<int>(own_syscall(SYS_msync, address, bytes, flags, 0, 0, 0));
+}
+
+// Without its pad, the heap would have to grow and be filled again at the next allocation.
+int own_malloc_trim(size_t pad) { return libcs_malloc_trim(heap_is_far ? std::max(pad, kTopPadBytes) : pad); }
+
+int own_fork() { return fork_through_libc(*own_attachment, libcs_fork); }
+
+MaybeFailure replace_functions(bool& missed_any) {
+  const auto replacements = std::to_array<Replacement>({{"syscall", own_syscall},
+                                                        {"msync", own_msync},
+                                                        {"malloc_trim", own_malloc_trim, &libcs_malloc_trim},
+                                                        {"fork", own_fork, &libcs_fork}});
+  if (auto failure = replace_in_libc(replacements, missed_any)) return failure;
+  return replace_identity_functions(attach_if_needed_for, missed_any);
 }
 
 // With its name. If there is none, the name alone.
@@ -210,88 +242,23 @@ std::string_view find_variable(char** environment, std::string_view name) {
   if (!invitation)
     give_up("the preload library works only under `farfence run`: FARFENCE_RUN is missing or damaged");
 
-  Dl_info self{};
-  dladdr(&kTopPadBytes, &self);
   runs_invitation = *invitation;
-  prepare_for_exec(runs_invitation, run_entry, self.dli_fname);
+  prepare_for_exec(runs_invitation, run_entry, path_of_object(&kTopPadBytes));
   own_attachment = &make_attachment();
   own_attachment->host.notices.enable();
   std::string_view site_list = find_variable(environment, kSitesVariable);
   site_list.remove_prefix(kSitesVariable.size());
-  if (auto failure = divert_calls(*own_attachment, handle_preloaded_call, site_list))
-    give_up(failure->reason.view());
+  bool misses_functions = false;
+  MaybeFailure failure = divert_calls(*own_attachment, handle_preloaded_call, site_list);
+  if (!failure) failure = replace_functions(misses_functions);
+  if (failure) give_up(failure->reason.view());
   farfence_process_6.attach_in_run = attach_when_asked;
   if (invitation->hello.spec.heap == channel::Heap::far) {
-    start_heap();
+    start_heap(misses_functions);
   } else {
     ensure_filter();
   }
-  next_malloc_trim = reinterpret_cast<decltype(&malloc_trim)>(dlsym(RTLD_NEXT, "malloc_trim"));
-  next_fork = reinterpret_cast<decltype(&fork)>(dlsym(RTLD_NEXT, "fork"));
-  next_forkpty = reinterpret_cast<decltype(&forkpty)>(dlsym(RTLD_NEXT, "forkpty"));
-  find_identity_functions(attach_if_needed_for);
-}
-
-template <typename Call>
-int fork_by(const Call& call) {
-  return fork_through_libc(
-      *own_attachment, [](const void* stored) { return (*static_cast<const Call*>(stored))(); }, &call);
 }
 
 }  // namespace
 }  // namespace farfence::client
-
-// Without its pad, the heap would have to grow and be filled again at the next allocation.
-extern "C" [[gnu::visibility("default")]] int malloc_trim(size_t pad) noexcept {
-  using namespace farfence::client;
-  return next_malloc_trim(heap_is_far ? std::max(pad, kTopPadBytes) : pad);
-}
-
-extern "C" [[gnu::visibility("default")]] pid_t fork() noexcept {
-  using namespace farfence::client;
-  return fork_by(next_fork);
-}
-
-extern "C" [[gnu::visibility("default")]] int forkpty(int* master, char* name, const termios* settings,
-                                                      const winsize* size) noexcept {
-  using namespace farfence::client;
-  return fork_by([&] { return next_forkpty(master, name, settings, size); });
-}
-
-// Libraries use this name for variables and functions of their own. A hidden version, other than the file's
-// first, takes only the references that were linked to libc's.
-asm(".symver libcs_daemon, daemon@GLIBC_2.2.5");
-extern "C" [[gnu::visibility("default")]] int libcs_daemon(int keep_directory, int keep_files) noexcept {
-  using namespace farfence::client;
-  const auto next = reinterpret_cast<decltype(&daemon)>(dlvsym(RTLD_NEXT, "daemon", "GLIBC_2.2.5"));
-  return fork_by([&] { return next(keep_directory, keep_files); });
-}
-
-extern "C" [[gnu::visibility("default")]] int sigaltstack(const stack_t* stack, stack_t* old) noexcept {
-  return static_cast<int>(syscall(SYS_sigaltstack, stack, old));
-}
-
-extern "C" [[gnu::visibility("default")]] int prctl(int option, ...) noexcept {
-  std::array<uint64_t, 4> rest{};
-  va_list list;
-  va_start(list, option);
-  for (uint64_t& argument : rest) argument = va_arg(list, uint64_t);
-  va_end(list);
-  return static_cast<int>(syscall(SYS_prctl, option, rest[0], rest[1], rest[2], rest[3]));
-}
-
-// The one call of libc's whose number is not fixed, and which so has no detour.
-extern "C" [[gnu::visibility("default")]] long syscall(long number, ...) noexcept {
-  using namespace farfence::client;
-  SystemCall call{.number = number};
-  va_list list;
-  va_start(list, number);
-  for (uint64_t& argument : call.arguments) argument = va_arg(list, uint64_t);
-  va_end(list);
-
-  const std::optional<long> served = handle_preloaded_call(call);
-  const long result = served ? *served : raw_system_call(number, call.arguments);
-  if (result >= 0 || result < -4095) return result;
-  errno = static_cast<int>(-result);
-  return -1;
-}

@@ -2,7 +2,6 @@
 
 #include <linux/close_range.h>
 #include <linux/seccomp.h>
-#include <pthread.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <unistd.h>
@@ -244,10 +243,3 @@ std::optional<long> handle_system_call(Attachment& attachment, SystemCall& call)
 }
 
 }  // namespace farfence::client
-
-// Since glibc 2.41, the calls that can be cancelled share one instruction, which has no detour. So this one
-// goes by the preload's own `syscall`.
-extern "C" [[gnu::visibility("default")]] int msync(void* address, size_t bytes, int flags) {
-  pthread_testcancel();
-  return static_cast<int>(syscall(SYS_msync, address, bytes, flags));
-}

@@ -3,13 +3,13 @@
 #include <link.h>
 #include <linux/seccomp.h>
 #include <sched.h>
-#include <sys/auxv.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 
 #include "base/linux.h"
 #include "client/memory/window.h"
 #include "client/os/byte_pairs.h"
+#include "client/os/libc_names.h"
 #include "client/os/pages.h"
 
 namespace farfence::client {
@@ -57,10 +57,10 @@ bool are_calls_known(Code code) {
     return address - reinterpret_cast<uintptr_t>(code.data()) < code.size();
   };
   return is_in_libc(reinterpret_cast<uintptr_t>(code.data())) || holds(_r_debug.r_brk) ||
-         holds(getauxval(AT_SYSINFO_EHDR)) || holds(reinterpret_cast<uintptr_t>(&are_calls_known));
+         holds(auxiliary_value(AT_SYSINFO_EHDR)) || holds(reinterpret_cast<uintptr_t>(&are_calls_known));
 }
 
-bool is_launcher() { return std::ranges::count(kLaunchers, program_invocation_short_name) != 0; }
+bool is_launcher() { return std::ranges::count(kLaunchers, program_name) != 0; }
 
 bool names_other_user(std::span<const uint64_t> ids) {
   return std::ranges::any_of(ids, [](uint32_t id) { return id != UINT32_MAX && id != sys(SYS_geteuid); });
@@ -78,7 +78,7 @@ bool may_make_unseen_calls() {
     }
     return 0;
   };
-  return dl_iterate_phdr(search, nullptr) != 0;
+  return for_each_object(search, nullptr) != 0;
 }
 
 // The loader has yet to map the later segments, so this looks at the file.

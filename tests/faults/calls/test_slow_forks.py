@@ -88,9 +88,7 @@ def start_filled(rig, script, mib, *words):
     return program
 
 
-@pytest.mark.parametrize("function", [
-    "fork", "forkpty", "daemon@GLIBC_2.2.5",
-    pytest.param("daemon", marks=pytest.mark.known_bug("daemon-holds-up-allocations", shows="an allocation waited"))])
+@pytest.mark.parametrize("function", ["fork", "forkpty", "daemon@GLIBC_2.2.5", "daemon"])
 def test_other_threads_allocate_while_a_fork_waits_for_repair(make_rig, function):
     rig = make_rig(donors=3)
     program = start_filled(rig, MAPPING_BESIDE_A_FORK, 64, function)

@@ -140,6 +140,12 @@ TEST_F(Small, AttachesBeforeItsOwnFilter) {
   EXPECT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter), 0);
 }
 
+TEST_F(Small, AttachesBeforeACallThroughLibcsHandle) {
+  io_uring_params parameters{};
+  void* const function = dlsym(dlopen("libc.so.6", RTLD_NOW), "syscall");
+  reinterpret_cast<decltype(&syscall)>(function)(SYS_io_uring_setup, 1, &parameters);
+}
+
 TEST_F(Small, AttachesBeforeItMakesCode) { mprotect(map(kPage).data(), kPage, PROT_READ | PROT_EXEC); }
 
 TEST_F(Small, AttachesBeforeItChangesItsRoot) { std::ignore = chroot("/"); }

@@ -1,0 +1,32 @@
+// A program may use any name that C does not reserve, such as `clone` or `brk`, and the dynamic linker would
+// give this library the program's function. So the rest of libc is reached by reserved names, or through its
+// own table of symbols.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+struct dl_phdr_info;
+
+namespace farfence::client {
+
+int libcs_clone(int (*work)(void*), void* stack, int flags, void* argument, ...) asm("__clone");
+uintptr_t auxiliary_value(uintptr_t type) asm("__getauxval");
+extern const char* program_name asm("__progname");
+
+// ---- These are not in libfarfence, which may be linked without a loader.
+
+// Null if libc has no such function. It must not be one that libc chooses by processor.
+void* find_in_libc(std::string_view name);
+
+template <typename Function>
+Function* libcs_own(std::string_view name) {
+  return reinterpret_cast<Function*>(find_in_libc(name));
+}
+
+// As dl_iterate_phdr.
+int for_each_object(int (*visit)(dl_phdr_info*, size_t, void*), void* state);
+// Of the loaded object that holds this address.
+const char* path_of_object(const void* address);
+
+}  // namespace farfence::client
