@@ -107,7 +107,12 @@ long MemoryCalls::mmap(uintptr_t address, size_t bytes, int protection, int flag
 long MemoryCalls::map_far(const Span& span, int protection, int flags) {
   const bool locked = (flags & MAP_LOCKED) != 0 && protection != PROT_NONE;
   if (locked && !may_lock_more(count_unlocked(arena_.regions(), span.inside))) return -EAGAIN;
-  if (arena_.map(span.inside, with_implied_reading(protection & kAllAccess)) != FARFENCE_OK) return -ENOMEM;
+  protection = with_implied_reading(protection & kAllAccess);
+  const bool changes_protection = arena_.regions().any_of(
+      span.inside, [&](const Region& region) { return region.usage.protection != protection; });
+  const bool may_fail_halfway = changes_protection && !arena_.regions().all_free(span.inside);
+  const SplitOff place(span.address, may_fail_halfway ? span.bytes : 0, SplitOff::destination);
+  if (place.is_refused() || arena_.map(span.inside, protection) != FARFENCE_OK) return -ENOMEM;
   if (locked && mlock(span.address, span.bytes, 0) < 0) {
     arena_.unmap(span.inside);
     return -EAGAIN;

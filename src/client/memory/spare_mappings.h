@@ -2,6 +2,8 @@
 // takes several steps must not meet that refusal halfway.
 #pragma once
 
+#include <tuple>
+
 #include "client/os/mutex.h"
 #include "client/os/pages.h"
 
@@ -48,6 +50,29 @@ class SpareMappings {
   alignas(kPageBytes) static inline constinit std::array<std::byte, bytes_of(kPages)> pages_{};
   static inline constinit std::atomic<size_t> keepers_ = 0;
   static inline constinit std::atomic<size_t> local_calls_ = 0;
+};
+
+// While it lives, a range is split off from its neighbours, so that changing all of it takes no further
+// mapping. Linux merges no mappings whose advice differs, and this advice means nothing for far memory.
+class SplitOff {
+ public:
+  enum Role : uint8_t { source = MADV_SEQUENTIAL, destination = MADV_RANDOM };
+
+  SplitOff(uintptr_t address, size_t bytes, Role role)
+      : address_(address), bytes_(bytes), is_refused_(advise(role) == -EAGAIN) {}
+  ~SplitOff() { std::ignore = advise(MADV_NORMAL); }
+  SplitOff(const SplitOff&) = delete;
+
+  [[nodiscard]] bool is_refused() const { return is_refused_; }
+
+ private:
+  [[nodiscard]] long advise(int advice) const {
+    return bytes_ != 0 ? sys(SYS_madvise, address_, bytes_, advice) : 0;
+  }
+
+  uintptr_t address_;
+  size_t bytes_;
+  bool is_refused_;
 };
 
 }  // namespace farfence::client

@@ -164,6 +164,8 @@ std::optional<long> handle_call_on_memory(Attachment& attachment, const SystemCa
       return handle_futex(attachment.arena, call);
     case SYS_mmap:
       return handle_mmap(attachment, call);
+    case SYS_shmat:
+      return SpareMappings::call_beside(attachment.host.mutex, SYS_shmat, arguments);
     case SYS_mremap: {
       const std::lock_guard lock(attachment.host.mutex);
       stay_killable(attachment);

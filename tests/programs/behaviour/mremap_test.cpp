@@ -1,10 +1,14 @@
 #include <sys/resource.h>
+#include <sys/shm.h>
+#include <sys/syscall.h>
 
 #include <atomic>
 #include <fstream>
+#include <functional>
 #include <mutex>
 #include <thread>
 
+#include "support/inline_call.h"
 #include "support/paged.h"
 
 namespace behaviour {
@@ -325,7 +329,10 @@ TEST(RefusedMremap, OfFarPagesAtThatLimitKeepsTheDestination) {
   expect_refusals_at_the_limit_to_change_nothing(pages(map_filled(3 * kPage, 1), 1), pages(block, 1));
 }
 
-TEST(RefusedMremap, AtThatLimitBesideAThreadThatMapsKeepsTheDestination) {
+enum class Sources : uint8_t { far, of_every_kind };
+
+// The rival takes mappings with `take`.
+void expect_moves_beside_a_rival_to_lose_nothing(Sources sources, const std::function<void*()>& take) {
   if (!runs_far()) return;
   constexpr size_t kMoves = 1000;
   const Bytes local = map(3 * kPage, kReadWrite, MAP_32BIT);
@@ -339,7 +346,7 @@ TEST(RefusedMremap, AtThatLimitBesideAThreadThatMapsKeepsTheDestination) {
       if (!racing) continue;
       const std::lock_guard lock(turn);
       if (!racing) continue;
-      for (void*& page : taken) page = mmap(nullptr, kPage, kReadWrite, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+      for (void*& page : taken) page = take();
       for (void* page : taken) munmap(page, kPage);
     }
   });
@@ -347,9 +354,10 @@ TEST(RefusedMremap, AtThatLimitBesideAThreadThatMapsKeepsTheDestination) {
   unmap(pages(file, 0, 20));
   bool kept = true;
   for (size_t round = 0; kept && round < kMoves; ++round) {
-    const Bytes source = pages(round % 2 == 0 ? local : far, 1);
+    const size_t kind = sources == Sources::far ? 1 : round % 4;
+    const Bytes source = pages(kind % 2 == 0 ? local : far, 1);
     for (const Bytes whole : {local, far, block}) map_over(whole);
-    if (round % 4 == 3)
+    if (kind == 3)
       must(reinterpret_cast<long>(
           mmap(far.data(), far.size(), kReadWrite, MAP_SHARED | MAP_ANONYMOUS | MAP_FIXED, -1, 0)));
     fill(source, 1);
@@ -364,6 +372,38 @@ TEST(RefusedMremap, AtThatLimitBesideAThreadThatMapsKeepsTheDestination) {
   }
   unmap(file);
   EXPECT_TRUE(kept) << "a move has lost its source or its destination";
+}
+
+TEST(RefusedMremap, AtThatLimitBesideAThreadThatMapsKeepsTheDestination) {
+  expect_moves_beside_a_rival_to_lose_nothing(Sources::of_every_kind, [] {
+    return mmap(nullptr, kPage, kReadWrite, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  });
+}
+
+TEST(RefusedMremap, AtThatLimitBesideShmatKeepsTheDestination) {
+  const auto segment = static_cast<int>(must(shmget(IPC_PRIVATE, kPage, 0600)));
+  must(reinterpret_cast<long>(shmat(segment, nullptr, 0)));
+  shmctl(segment, IPC_RMID, nullptr);
+  expect_moves_beside_a_rival_to_lose_nothing(Sources::of_every_kind,
+                                              [&] { return shmat(segment, nullptr, 0); });
+}
+
+TEST(RefusedMremap, AtThatLimitBesideInlineCallsKeepsTheDestination) {
+  expect_moves_beside_a_rival_to_lose_nothing(Sources::far, [] {
+    return reinterpret_cast<void*>(
+        inline_call(SYS_mmap, 0, kPage, kReadWrite, MAP_SHARED | MAP_ANONYMOUS, -1));
+  });
+}
+
+TEST(RefusedMmap, AtThatLimitKeepsWhatWasThere) {
+  const Bytes target = pages(map_filled(3 * kPage, 2), 1);
+  if (!runs_far()) return;
+  const Bytes file = use_up_mappings(target);
+  void* const result = mmap(target.data(), kPage, PROT_READ, kAnonymous | MAP_FIXED, -1, 0);
+  unmap(file);
+  ASSERT_EQ(result, MAP_FAILED);
+  ASSERT_FALSE(read_faults(target));
+  EXPECT_HOLDS(target, 2);
 }
 
 TEST(RefusedMremap, ThatWouldLeaveSeveralMappingsBehindKeepsTheDestination) {

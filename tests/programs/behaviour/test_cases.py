@@ -22,6 +22,9 @@ KNOWN_BUGS = {
         "inline-handler-runs-inside-a-call", shows="the handler ran inside a call", depends_on_timing=True),
     **dict.fromkeys(["RefusedMremap.AtTheLimitOnMappingsKeepsTheDestination",
                      "RefusedMremap.AtThatLimitBesideAThreadThatMapsKeepsTheDestination",
+                     "RefusedMremap.AtThatLimitBesideShmatKeepsTheDestination",
+                     "RefusedMremap.AtThatLimitBesideInlineCallsKeepsTheDestination",
+                     "RefusedMmap.AtThatLimitKeepsWhatWasThere",
                      "RefusedMremap.OfFarPagesAtThatLimitKeepsTheDestination"],
                     pytest.mark.skipif(MAX_MAP_COUNT > 65530, reason="the limit has been raised")),
 }
