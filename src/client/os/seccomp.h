@@ -39,6 +39,9 @@ constexpr Test at_least(uint32_t offset, uint32_t value) { return {offset, ~0U, 
 constexpr Test sum_at_least(uint32_t offset, uint32_t other_offset, uint32_t value) {
   return {offset, ~0U, BPF_JGE, value, true, other_offset, BPF_ADD};
 }
+constexpr Test are_unequal(uint32_t offset, uint32_t other_offset) {
+  return {offset, ~0U, BPF_JEQ, 0, false, other_offset, BPF_XOR};
+}
 constexpr Test is_null(int argument) {
   return {lower_half(argument), ~0U, BPF_JEQ, 0, true, upper_half(argument), BPF_OR};
 }

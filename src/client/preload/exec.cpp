@@ -2,6 +2,7 @@
 
 #include <alloca.h>
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <sys/prctl.h>
 
 #include <charconv>
@@ -107,6 +108,17 @@ Prospect examine_at(int directory, const char* path) {
       Message({"/proc/self/fd/", number.data(), path[0] == '\0' ? "" : "/", path}).c_str());
 }
 
+// Under no_new_privs, some kernels give a new program its real ids, which may be the greater.
+bool may_exec_reset_ids() { return sys(SYS_prctl, PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0) != 0; }
+
+// It errs towards yes.
+bool may_take_other_ids() {
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
+  return sys(SYS_capget, &header, sets.data()) < 0 ||
+         (sets[0].permitted & (CAP_TO_MASK(CAP_SETUID) | CAP_TO_MASK(CAP_SETGID))) != 0;
+}
+
 Prospect prospect_of(int directory, const char* path) {
   using enum Prospect::Kind;
   Prospect prospect = examine_at(directory, path);
@@ -114,8 +126,7 @@ Prospect prospect_of(int directory, const char* path) {
   if (do_ids_differ()) {
     prospect = {local,
                 Message({path, " ignores the preload library while the real and effective ids differ"})};
-    // Some kernels would then give it the real ids, which may be the greater.
-    if (sys(SYS_prctl, PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0) != 0) prospect.kind = refused;
+    if (may_exec_reset_ids()) prospect.kind = refused;
   } else if (const long result = sys(SYS_access, own_library, R_OK); result < 0 && prospect.kind == paged) {
     prospect = {refused, Message({path, " could not load ", own_library, ": ", cause_of(result)})};
   }
@@ -179,6 +190,11 @@ long handle_exec(const SystemCall& call) {
     if (const char* problem = layout.emplace().problem())
       return refuse(
           prospect.reason.append({". To run it anyway takes the legacy address layout, but ", problem}));
+    // Its own exec will not be seen, so the step before that is refused.
+    if (const auto failure =
+            may_exec_reset_ids() && may_take_other_ids() ? keep_static_programs_ids_equal() : std::nullopt)
+      return refuse(
+          prospect.reason.append({". Its ids must be guarded, but farfence ", failure->reason.view()}));
   }
   if (layout && do_ids_differ())
     complain_for_new_program({prospect.reason.view(), ", so its heap stays local"});

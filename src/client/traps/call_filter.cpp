@@ -35,7 +35,7 @@ constexpr Test has_flag(int argument, uint32_t flag) { return equals(lower_half(
 constexpr Test unmarked(int argument = 5) { return differs(upper_half(argument), kOwnCallMark); }
 
 // A filter shows itself by failing a call that does nothing: to discard no bytes, at an impossible address.
-enum class Probe : uint32_t { run = 0xfa120001, library, legacy_layout, site, count };
+enum class Probe : uint32_t { run = 0xfa120001, library, legacy_layout, site, count, equal_ids };
 constexpr int kProbesAnswer = EALREADY;
 constexpr int kCountsOrigin = 1000;  // Above every real error. The latest filter's answer is the one given.
 
@@ -230,6 +230,28 @@ MaybeFailure guard_legacy_layout() {
   filter.allow_unless(kFromLegacyLayout);
   guard_process_calls(filter);
   return install_for_process(filter);
+}
+
+MaybeFailure keep_static_programs_ids_equal() {
+  if (error_for(Probe::equal_ids) == kProbesAnswer) return std::nullopt;
+  SeccompProgram filter(SECCOMP_RET_ALLOW);
+  answer_count(filter);
+  answer(filter, Probe::equal_ids);
+  const uint32_t real = lower_half(0);
+  const uint32_t effective = lower_half(1);
+  const auto refuse_from = [&](Test from, Test and_from) {
+    for (const auto& [number, question] : {std::pair{SYS_setreuid, SYS_getuid},
+                                           {SYS_setresuid, SYS_getuid},
+                                           {SYS_setregid, SYS_getgid},
+                                           {SYS_setresgid, SYS_getgid}}) {
+      filter.add(number, failing_with(EPERM),
+                 {from, and_from, differs(effective, UINT32_MAX), differs(effective, sys(question)),
+                  are_unequal(effective, real)});
+    }
+  };
+  refuse_from(kFromFirst4GiB, kFromLowCode);
+  refuse_from(kFromLegacyLayout, {});
+  return failure_if_negative("install a seccomp filter", filter.install(SECCOMP_RET_ALLOW, 0));
 }
 
 MaybeFailure filter_library() {

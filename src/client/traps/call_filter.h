@@ -45,6 +45,9 @@ MaybeFailure guard_sites(std::span<const uint32_t> sites);
 // These do nothing if it has theirs.
 MaybeFailure guard_all_low_code();
 MaybeFailure guard_legacy_layout();
+// Code that is not guarded gets EPERM for an effective id that would not be its real one. Only for this
+// thread, which is about to exec.
+MaybeFailure keep_static_programs_ids_equal();
 
 // For a program that attaches by itself. It traps nothing: the calls that a run would serve fail.
 MaybeFailure filter_library();

@@ -205,3 +205,15 @@ def test_programs_start_where_capabilities_may_not_be_read(cluster):
 
 def test_a_layout_that_the_user_chose_stays(cluster):
     assert_as_natively(cluster, ["setarch", "-L", "sh", "-c", "cat /proc/self/personality | cat"])
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+@pytest.mark.parametrize("change, contained, result", [
+    ("seteuid(4100)", True, "refused"), ("setegid(4100)", True, "refused"), ("setreuid(-1, 4100)", True, "refused"),
+    ("setregid(0, 4100)", True, "refused"), ("seteuid(4100)", False, "done"),
+    ("seteuid(0) || setresgid(4100, 4100, 4100) || setuid(4100)", True, "done")])
+def test_one_cannot_lower_an_id_that_exec_might_raise_again(cluster, tmp_path, change, contained, result):
+    """Without CAP_SYS_ADMIN the filter takes no_new_privs, under which Linux 6.12 does that."""
+    program = static_program(tmp_path, f'return {change} ? !write(1, "refused", 7) : !write(1, "done", 4);')
+    container = ["setpriv", "--bounding-set=-sys_admin"] if contained else []
+    assert execute([*container, *cluster.prefix(attach="at-once"), "env", program]).stdout == result
