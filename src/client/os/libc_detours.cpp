@@ -7,15 +7,55 @@
 #include "client/os/libc_detours.h"
 
 #include <gnu/libc-version.h>
+#include <sys/platform/x86.h>
 
 #include <algorithm>
 #include <new>
 #include <ranges>
+#include <tuple>
 
 #include "client/os/instructions.h"
 #include "client/os/libc_names.h"
 #include "client/os/pages.h"
 #include "client/os/site_list.h"
+
+// libc may keep a value in any vector register across a call or a store, and its own string functions would
+// change that. These change %rax, %rdx and the flags, and the first takes its room from the stack.
+asm(R"(
+  .macro save_vectors
+  sub farfence_vector_bytes(%rip), %rsp
+  and $-64, %rsp
+  mov farfence_vector_parts(%rip), %eax
+  xor %edx, %edx
+  test %eax, %eax
+  jnz 1f
+  fxsave64 (%rsp)
+  jmp 2f
+1:
+  .irp word, 0, 1, 2, 3, 4, 5, 6, 7
+  mov %rdx, 512+8*\word(%rsp)
+  .endr
+  xsave64 (%rsp)
+2:
+  .endm
+
+  .macro restore_vectors
+  mov farfence_vector_parts(%rip), %eax
+  xor %edx, %edx
+  test %eax, %eax
+  jnz 1f
+  fxrstor64 (%rsp)
+  jmp 2f
+1:
+  xrstor64 (%rsp)
+2:
+  .endm
+)");
+
+extern "C" {
+[[gnu::used]] constinit uint32_t farfence_vector_parts = 0;  // As xsave names them. Zero without AVX.
+[[gnu::used]] constinit size_t farfence_vector_bytes = 512;
+}
 
 // In: the call's registers, and the address of its `syscall` in %rcx. Like that instruction, it changes only
 // %rax, %rcx and %r11, and spares the red zone.
@@ -36,12 +76,10 @@ farfence_detour:
   .cfi_def_cfa rbx, 208
   .cfi_offset rbx, -208
   .cfi_offset rip, -144
-  sub $512, %rsp
-  and $-16, %rsp
-  fxsave64 (%rsp)
+  save_vectors
   lea 8(%rbx), %rdi
   call farfence_handle_detour
-  fxrstor64 (%rsp)
+  restore_vectors
   mov %rbx, %rsp
   .cfi_restore_state
   .irp register, rbx, rax, rdi, rsi, rdx, r10, r8, r9, rcx, rsp
@@ -67,15 +105,9 @@ farfence_after_store:
   seto %al
   push %rax
   mov %rsp, %rbx
-  sub $256, %rsp
-  and $-16, %rsp
-  .irp number, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
-  movaps %xmm\number, 16*\number(%rsp)
-  .endr
+  save_vectors
   call farfence_handle_store
-  .irp number, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
-  movaps 16*\number(%rsp), %xmm\number
-  .endr
+  restore_vectors
   mov %rbx, %rsp
   pop %rax
   add $127, %al
@@ -132,6 +164,13 @@ constinit CallHandler installed_handler = nullptr;
 constinit StoreHandler installed_store_handler = nullptr;
 constinit Code detoured_code;
 constinit Code loaders_code;
+
+// libc has asked the processor already, which is slow in a virtual machine.
+void choose_vectors_to_save() {
+  if (CPU_FEATURE_ACTIVE(AVX)) std::tie(farfence_vector_parts, farfence_vector_bytes) = std::pair(0x07, 832);
+  if (CPU_FEATURE_ACTIVE(AVX512F))
+    std::tie(farfence_vector_parts, farfence_vector_bytes) = std::pair(0xe7, 2688);
+}
 
 // Pages that a 32-bit jump from anywhere in `code` reaches.
 long map_thunks_near(std::span<uint8_t> code) {
@@ -288,6 +327,7 @@ MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler, Stor
                  " is not supported: its memory system calls and robust mutexes cannot all be diverted"})};
   }
 
+  choose_vectors_to_save();
   installed_handler = handler;
   installed_store_handler = after_pending;
   detoured_code = libc.code;
