@@ -30,7 +30,8 @@ MaybeFailure confine_this_thread() {
   for (const int number : {SYS_futex, SYS_ioctl, SYS_write, SYS_madvise, SYS_process_madvise, SYS_sched_yield,
                            SYS_pread64, SYS_exit_group})
     filter.add(number, SECCOMP_RET_ALLOW, {});
-  for (const int number : {SYS_poll, SYS_lseek, SYS_getdents64, SYS_readlinkat, SYS_mbind})  // held/
+  for (const int number :
+       {SYS_poll, SYS_lseek, SYS_getdents64, SYS_readlinkat, SYS_mbind, SYS_getrusage})  // held/
     filter.add(number, SECCOMP_RET_ALLOW, {});
   for (const int number : {SYS_io_setup, SYS_io_submit, SYS_io_destroy})
     filter.add(number, SECCOMP_RET_ALLOW, {});

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <linux/mempolicy.h>
+#include <sys/resource.h>
 
 #include "client/os/failure.h"
 
@@ -25,6 +26,7 @@ inline MaybeFailure try_later_calls() {
   for (const Trial& trial :
        {Trial{"mbind", raw_system_call(SYS_mbind, {0, 0, MPOL_LOCAL, 0, 0, MPOL_MF_MOVE | MPOL_MF_STRICT}),
               0},
+        Trial{"getrusage", sys(SYS_getrusage, RUSAGE_THREAD, nullptr), -EFAULT},
         Trial{"madvise", sys(SYS_madvise, 0, 0, MADV_DONTNEED_LOCKED), 0},
         Trial{"mprotect", sys(SYS_mprotect, 0, 0, kReadWrite), 0},
         Trial{"futex", sys(SYS_futex, &word, FUTEX_WAIT, 1, nullptr), -EAGAIN},

@@ -3,6 +3,7 @@
 #include <linux/mempolicy.h>
 
 #include <numeric>
+#include <tuple>
 #include <utility>
 
 #include "client/evictor/staying_pages.h"
@@ -13,7 +14,6 @@ namespace {
 
 using channel::Action;
 using channel::Outcome;
-using Answer = KernelHeldPages::Answer;
 
 constexpr size_t kPartBytes = channel::kOrderPages * kPageBytes;
 constexpr timespec kNap{.tv_sec = 0, .tv_nsec = 100'000};
@@ -23,6 +23,14 @@ void copy_page(void* to, uintptr_t from) {
   size_t bytes = kPageBytes;
   asm volatile("rep movsb" : "+D"(to), "+S"(from), "+c"(bytes) : : "memory");
 }
+
+// Not memcmp, for the same reason.
+bool shows_zeros(uintptr_t address) {
+  const std::span words(reinterpret_cast<const volatile uint64_t*>(address), kPageBytes / sizeof(uint64_t));
+  return std::ranges::all_of(words, [](uint64_t word) { return word == 0; });
+}
+
+void touch(uintptr_t address) { std::ignore = char{*reinterpret_cast<const volatile char*>(address)}; }
 
 void report(std::span<channel::OrderedPage> pages, Outcome outcome) {
   for (channel::OrderedPage& page : pages) page.outcome = outcome;
@@ -158,51 +166,69 @@ void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, ui
   drop(drops, staged_at(first), bytes_of(end - first));
 }
 
-// Nothing new can take hold of a page that has moved. After this, nothing old writes to one that is gone.
+// The staging area is about to be emptied, so this accounts for each of its places. Afterwards a page that
+// has stayed is at its own address, and nothing writes to one that is gone. Nothing new can take hold of it.
 void PageRemover::settle(size_t first, size_t end, uint64_t patience) {
   // If the wait fails, the test finds such a write too.
   const bool waited = outside_writes_.await(staged_at(first), kPartBytes, patience);
   const bool must_test = !waited || kernel_held_pages_.are_possible();
   pauses_.set_slow_orders(must_test);
-  if (!must_test) return;
+  for (size_t i = first; i < end; ++i) {
+    if (staged_[i].ordered->outcome == Outcome::stayed) return_uncounted(i);
+  }
   // The first test is of the whole part, which thereby stays one mapping.
-  if (KernelHeldPages::any_among(staged_at(first), kPartBytes) != Answer::no) return_held(first, end);
+  if (must_test && may_be_held(first, end, kPartBytes)) return_held(first, end);
+}
+
+// The kernel may have moved any page that it was asked to, whatever it said. A mapping that lets none return
+// has let none leave, as it cannot change meanwhile. The place then shows zeros.
+void PageRemover::return_uncounted(size_t index) const {
+  for (;; sleep_while(Word(), 0, &kNap)) {
+    const Moved back = move_back(index);
+    if (back.pages == 1 || (!back.is_put_off() && shows_zeros(staged_at(index)))) return;
+  }
 }
 
 // Puts back those of the staged pages that the kernel holds, and a few of their neighbours.
 void PageRemover::return_held(size_t first, size_t end) {
   constexpr size_t kMostUntested = 8;
-  const auto any_held = [&](size_t from, size_t to) {
-    return KernelHeldPages::any_among(staged_at(from), (to - from) * kPageBytes);
-  };
+  const auto any_held = [&](size_t from, size_t to) { return may_be_held(from, to, bytes_of(to - from)); };
   if (end - first > kMostUntested) {
     const size_t middle = std::midpoint(first, end);
-    if (any_held(first, middle) != Answer::no) return_held(first, middle);
-    if (any_held(middle, end) != Answer::no) return_held(middle, end);
+    if (any_held(first, middle)) return_held(first, middle);
+    if (any_held(middle, end)) return_held(middle, end);
     return;
   }
   for (size_t i = first; i < end; ++i) {
     // One that the kernel will not move back can only be waited for.
     while (staged_[i].moved) {
-      if (move_back(i)) {
+      if (move_back(i).pages == 1) {
         staged_[i].ordered->outcome = Outcome::stayed;
         break;
       }
-      if (any_held(i, i + 1) == Answer::no) break;
+      if (!any_held(i, i + 1)) break;
       sleep_while(Word(), 0, &kPatience);
     }
   }
+}
+
+bool PageRemover::may_be_held(size_t first, size_t end, size_t tested_bytes) const {
+  return KernelHeldPages::may_be_among(staged_at(first), tested_bytes, [&] {
+    for (size_t i = first; i < end; ++i) {
+      if (staged_[i].moved) touch(staged_at(i));
+    }
+    return true;
+  });
 }
 
 Moved PageRemover::move_out(uintptr_t from, size_t index, size_t pages) const {
   return move_pages(staged_at(index), from, pages, mover_for(stagings_userfaultfd_));
 }
 
-// True only if the page is at its own address afterwards.
-bool PageRemover::move_back(size_t index) const {
-  const uintptr_t address = address_of(staged_[index].page);
-  return move_to_far_pages(address, staged_at(index), 1, mover_for(userfaults_->of(staged_[index].page)))
-             .pages == 1;
+// It counts the page only if that is at its own address afterwards.
+Moved PageRemover::move_back(size_t index) const {
+  const Page page = staged_[index].page;
+  return move_to_far_pages(address_of(page), staged_at(index), 1, mover_for(userfaults_->of(page)));
 }
 
 // One call for all the ranges and the staging area, and since Linux 6.16 one TLB flush. It stops at a range
@@ -231,14 +257,17 @@ void PageRemover::drop_by_moving(channel::Removals& removals, const Drops& drops
   for (size_t i = 0; i < drops.count; ++i) {
     const Pages pages = drops.pages_of(i);
     const uintptr_t address = drops.address_of(i);
-    const size_t moved = move_out(address, end, pages.size()).pages;
-    report(pages.first(moved), Outcome::gone);
-    end += pages.size();  // One more may have moved, uncounted.
-    const PageRange rest{static_cast<Page>(((address - arena_) / kPageBytes) + moved),
-                         static_cast<uint32_t>(pages.size() - moved)};
-    if (rest.count != 0)
-      as_ordered(removals, removing_, rest,
-                 [&] { drop_range(address_of(rest.first), pages.subspan(moved)); });
+    const Moved moved = move_out(address, end, pages.size());
+    report(pages, Outcome::gone);
+    end += pages.size();
+    const PageRange rest{static_cast<Page>(((address - arena_) / kPageBytes) + moved.pages),
+                         static_cast<uint32_t>(pages.size() - moved.pages)};
+    if (rest.count == 0) continue;
+    as_ordered(removals, removing_, rest, [&] {
+      // Any may have moved uncounted, and would return without its protection. So none can be said to stay.
+      if (moved.stop == -EEXIST) return empty_or_trap(address_of(rest.first), bytes_of(rest.count));
+      drop_range(address_of(rest.first), pages.subspan(moved.pages));
+    });
   }
   if (end != first) empty_or_trap(staged_at(first), bytes_of(end - first));
 }
@@ -267,8 +296,7 @@ void PageRemover::move(Page first, size_t first_staged, Pages pages) {
     for (Staged& staged : std::span(staged_).subspan(index, moved)) staged.moved = true;
     next += moved;
     if (result == -EEXIST) {
-      // It has moved uncounted, or a debugger's read has filled its place. The way back serves for both.
-      while (!move_back(index + moved)) sleep_while(Word(), 0, &kNap);
+      // It has moved uncounted, and settling brings it back. Or a debugger's read has filled its place.
       pages[next++].outcome = Outcome::stayed;
     } else if (moved != 0) {
       stride = pages.size();
@@ -303,17 +331,18 @@ uint32_t PageRemover::remove_marked(PageRange pages, uintptr_t staged, Pages ord
 bool PageRemover::copy_out(PageRange pages, uintptr_t staged) const {
   const uintptr_t address = address_of(pages.first);
   const size_t bytes = bytes_of(pages.count);
-  const bool unwritable = set_write_protection(pages, UFFDIO_WRITEPROTECT_MODE_WP) == 0 &&
-                          KernelHeldPages::any_among(address, bytes) == Answer::no;
+  const auto copy = [&] {
+    size_t done = 0;
+    while (done < bytes && read_page(staged + done, address + done)) done += kPageBytes;
+    return done == bytes;
+  };
+  const bool copied = set_write_protection(pages, UFFDIO_WRITEPROTECT_MODE_WP) == 0 &&
+                      !KernelHeldPages::may_be_among(address, bytes, copy);
   raw_system_call(SYS_mbind, {address, bytes, MPOL_DEFAULT});  // The test's policy has split the mapping.
-  size_t copied = 0;
-  while (unwritable && copied < bytes && read_page(staged + copied, address + copied)) copied += kPageBytes;
-  if (copied == bytes) {
-    empty_or_trap(address, bytes);
-  } else if (set_write_protection(pages, 0) < 0) {
-    __builtin_trap();  // They would pass for clean with the next daemon.
-  }
-  return copied == bytes;
+  empty_or_trap(copied ? address : staged, bytes);
+  // They would pass for clean with the next daemon.
+  if (!copied && set_write_protection(pages, 0) < 0) __builtin_trap();
+  return copied;
 }
 
 // Through /proc, its protection does not matter.

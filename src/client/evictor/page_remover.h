@@ -74,13 +74,15 @@ class PageRemover {
   void drop_by_moving(channel::Removals& removals, const Drops& drops, size_t first, size_t end);
   void move(Page first, size_t first_staged, Pages pages);
   [[nodiscard]] Moved move_out(uintptr_t from, size_t index, size_t pages) const;
-  [[nodiscard]] bool move_back(size_t index) const;
+  [[nodiscard]] Moved move_back(size_t index) const;
   uint32_t remove_marked(PageRange pages, uintptr_t staged, Pages ordered);
   [[nodiscard]] bool copy_out(PageRange pages, uintptr_t staged) const;
   [[nodiscard]] bool read_page(uintptr_t to, uintptr_t from) const;
   long set_write_protection(PageRange pages, uint64_t mode) const;
   void settle(size_t first, size_t end, uint64_t patience);
+  void return_uncounted(size_t index) const;
   void return_held(size_t first, size_t end);
+  [[nodiscard]] bool may_be_held(size_t first, size_t end, size_t tested_bytes) const;
 
   uintptr_t arena_ = 0;
   uintptr_t staging_ = 0;  // Dirty pages stop here, to be copied once nothing can write them.

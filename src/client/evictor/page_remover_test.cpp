@@ -235,6 +235,38 @@ TEST_F(PageRemoverTest, BringsBackAPageThatHasReachedTheStagingAreaUncounted) {
   EXPECT_EQ(contents(), "..c.....");
 }
 
+TEST_F(PageRemoverTest, BringsBackAnUncountedBatchOfWhichAThreadHasSinceKeptAPage) {
+  register_pages();
+  for (const Page moved : {2, 3, 4}) move_to_staging(moved);
+  make_page_stay(3);
+  EXPECT_EQ(carry_out({{Action::move, {0, kPages}}}), "ab===fgh");
+  let_page_go(3);
+  EXPECT_EQ(contents(), "..cde...");
+}
+
+TEST_F(PageRemoverTest, BringsBackAnUncountedBatchThatAThreadIsAboutToProtectOrLock) {
+  register_pages();
+  for (const Page moved : {2, 3, 4}) move_to_staging(moved);
+  const MappingChange change({3, 3});
+  EXPECT_EQ(carry_out({{Action::move, {0, kPages}}}), "ab====gh");
+  EXPECT_EQ(contents(), "..cdef..");
+}
+
+// Emptying the page stands for reclaim, which also leaves nothing for the test to find.
+TEST_F(PageRemoverTest, APageThatIsUnmappedDuringTheTestCountsAsHeld) {
+  for (const bool unmapped : {false, true}) {
+    bool is_due = unmapped;
+    const auto read = [&] {
+      *static_cast<volatile char*>(page(0)) = 1;
+      return !std::exchange(is_due, false) || madvise(page(0), kPageBytes, MADV_DONTNEED) == 0;
+    };
+    const auto is_held = [&] {
+      return KernelHeldPages::may_be_among(reinterpret_cast<uintptr_t>(page(0)), kPageBytes, read);
+    };
+    EXPECT_EQ(is_held() && (unmapped || (is_held() && is_held())), unmapped);  // Any fault errs towards yes.
+  }
+}
+
 TEST_F(PageRemoverTest, LeavesNoDroppedPageThereUncounted) {
   report_removals();
   move_to_staging(2);

@@ -8,6 +8,7 @@
 
 #include <cstring>
 #include <thread>
+#include <utility>
 
 #include "base/fd.h"
 #include "base/time.h"
@@ -44,6 +45,16 @@ TEST(MovePages, CountsEveryPageThatLeavesWhileTheKernelMigratesThem) {
     }
     sys(SYS_madvise, to, kBytes, MADV_DONTNEED);
   }
+}
+
+// The kernel is imitated: it has moved five pages, counts none, and then puts a call off.
+TEST(MovePages, CountsAWholeUncountedBatch) {
+  bool has_put_off = false;
+  const auto kernel = [&](const kernel::UffdioMove& request) -> long {
+    if (request.dst == bytes_of(2) && !std::exchange(has_put_off, true)) return -EAGAIN;
+    return request.dst < bytes_of(5) ? -EEXIST : -EBUSY;
+  };
+  EXPECT_EQ(move_to_far_pages(0, bytes_of(8), 8, kernel).pages, 5);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "client/evictor/held/kernel_held_pages.h"
 
 #include <linux/mempolicy.h>
+#include <sys/resource.h>
 
 #include "client/os/kernel_files.h"
 
@@ -50,11 +51,14 @@ bool KernelHeldPages::may_serve_fuse() {
 }
 
 // Migration fails for a page with a reference to spare. With no nodes named, every page is migrated.
-KernelHeldPages::Answer KernelHeldPages::any_among(uintptr_t address, size_t bytes) {
-  const long result =
-      raw_system_call(SYS_mbind, {address, bytes, MPOL_LOCAL, 0, 0, MPOL_MF_MOVE | MPOL_MF_STRICT});
-  if (result == -EIO) return Answer::yes;
-  return result < 0 ? Answer::unknown : Answer::no;
+bool KernelHeldPages::migrate(uintptr_t address, size_t bytes) {
+  return raw_system_call(SYS_mbind, {address, bytes, MPOL_LOCAL, 0, 0, MPOL_MF_MOVE | MPOL_MF_STRICT}) == 0;
+}
+
+std::optional<long> KernelHeldPages::count_own_faults() {
+  rusage usage{};
+  if (sys(SYS_getrusage, RUSAGE_THREAD, &usage) < 0) return std::nullopt;
+  return usage.ru_minflt + usage.ru_majflt;
 }
 
 }  // namespace farfence::client

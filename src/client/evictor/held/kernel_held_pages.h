@@ -15,20 +15,28 @@ namespace farfence::client {
 
 class KernelHeldPages {
  public:
-  enum class Answer : uint8_t { no, yes, unknown };
-
   // Before the thread is confined.
   void open(const char* proc = "/proc", const char* sysfs = "/sys");
 
   // Whether such a read may be under way. It is cheaper than the test, and errs towards yes.
   bool are_possible();
-  // Whether the kernel holds any of these pages. It takes a millisecond, and interrupts every CPU.
-  static Answer any_among(uintptr_t address, size_t bytes);
+  // False only if each page was examined, and the kernel holds none. It takes a millisecond, and interrupts
+  // every CPU. `read` reads from every page, and returns whether it could. Its last call is after the test.
+  //
+  // The test passes over a page that is on its way to swap, where a held one remains. Reading maps it again.
+  // So a fault afterwards means that the test may have missed a page.
+  static bool may_be_among(uintptr_t address, size_t bytes, const auto& read) {
+    if (!read() || !migrate(address, bytes)) return true;
+    const std::optional<long> faults = count_own_faults();
+    return !faults || !read() || count_own_faults() != faults;
+  }
 
   // From any thread, before the process may get a table of descriptors that no listing shows.
   void expect_unlisted_descriptors() { taken_for_server_ = true; }
 
  private:
+  static bool migrate(uintptr_t address, size_t bytes);
+  static std::optional<long> count_own_faults();
   bool may_serve_fuse();
 
   Holders holders_;
