@@ -1,8 +1,11 @@
 #include "client/preload/early_memory.h"
 
+#include <linux/mempolicy.h>
+
 #include <cstring>
 #include <mutex>
 
+#include "client/evictor/held/kernel_held_pages.h"
 #include "client/os/libc_names.h"
 #include "client/os/pages.h"
 #include "client/preload/heaps.h"
@@ -23,6 +26,39 @@ size_t in_whole_pages(size_t bytes) { return bytes_of(pages_for(bytes)); }
 bool maps_what_could_be_far(const SystemCall& call) {
   return call.number == SYS_mmap &&
          can_be_far(static_cast<int>(call.arguments[2]), static_cast<int>(call.arguments[3]));
+}
+
+// A copy would miss what the kernel writes to such a page later. Most are held only for a moment.
+bool stays_held(uintptr_t address, size_t bytes) {
+  constexpr int kTries = 20;
+  constexpr timespec kPause{.tv_sec = 0, .tv_nsec = 1'000'000};
+  const auto read = [&] { return are_readable({reinterpret_cast<const uint8_t*>(address), bytes}); };
+  int tries = 0;
+  while (KernelHeldPages::may_be_among(address, bytes, read) && ++tries < kTries)
+    sys(SYS_nanosleep, &kPause, nullptr);
+  raw_system_call(SYS_mbind, {address, bytes, MPOL_DEFAULT});  // In place of the test's policy.
+  return tries == kTries;
+}
+
+// The kernel first takes the pages to an address that nobody knows, so no write can come after the copy.
+long grow_into_far_memory(MemoryCalls& calls, uintptr_t address, size_t bytes, size_t new_bytes) {
+  const auto move = [&](uintptr_t from, long to) {
+    return to < 0 ? to : calls.mremap(from, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, to);
+  };
+  if (stays_held(address, bytes)) return -EBUSY;
+  const long grown = calls.mmap(0, new_bytes, kReadWrite, kAnonymous, -1, 0);
+  if (grown < 0) return grown;
+  const long aside = calls.mmap(0, bytes, PROT_NONE, kAnonymous, -1, 0);
+  const long taken = move(address, aside);
+  if (taken < 0) {
+    calls.munmap(grown, new_bytes);
+  } else if (!stays_held(aside, bytes)) {
+    std::memcpy(reinterpret_cast<void*>(grown), reinterpret_cast<void*>(aside), bytes);
+  } else if (const long result = move(aside, grown); result < 0) {  // Another thread has just begun a read.
+    stop_program({"cannot finish moving a mapping: ", cause_of(result)});
+  }
+  if (aside >= 0) calls.munmap(aside, bytes);
+  return taken < 0 ? taken : grown;
 }
 
 }  // namespace
@@ -66,35 +102,30 @@ long EarlyMemory::map(const Arguments& arguments) {
   const long address = own_system_call(SYS_mmap, arguments);
   if (address < 0) return address;
   mapped_bytes_ += in_whole_pages(arguments[1]);
-  if (const size_t entry = unused_entry();
-      entry < plain_.size() && arguments[2] == kReadWrite && (arguments[3] & MAP_LOCKED) == 0) {
-    plain_[entry].address = address;
-    plain_[entry].bytes = in_whole_pages(arguments[1]);
-  }
+  if (arguments[2] == kReadWrite && (arguments[3] & MAP_LOCKED) == 0)
+    remember({static_cast<uintptr_t>(address), arguments[1]});
   return address;
 }
 
 std::optional<long> EarlyMemory::follow(Attachment& attachment, const SystemCall& call) {
-  if (mapped_bytes_ == 0) return std::nullopt;
+  if (mapped_bytes_ == 0 || !is_changed_by(call)) return std::nullopt;
+  const std::lock_guard lock(attachment.host.mutex);
   const auto [address, bytes, new_bytes, flags, fifth, sixth] = call.arguments;
   if (call.number != SYS_mremap || static_cast<int>(flags) != MREMAP_MAYMOVE || !is_plain(address, bytes) ||
       new_bytes <= in_whole_pages(bytes)) {
     note_change(call);
     return std::nullopt;
   }
-  std::unique_lock lock(attachment.host.mutex);
-  const long moved = attachment.calls.mmap(0, new_bytes, kReadWrite, kAnonymous, -1, 0);
-  lock.unlock();
-  if (moved < 0) return moved;
-  std::memcpy(reinterpret_cast<void*>(moved), reinterpret_cast<void*>(address), in_whole_pages(bytes));
-  forget(address, bytes);
-  sys(SYS_munmap, address, bytes);
-  return moved;
+  if (attachment.is_own_process()) attachment.host.mutex.stay_killable();
+  const long grown = grow_into_far_memory(attachment.calls, address, in_whole_pages(bytes), new_bytes);
+  if (grown >= 0) forget({address, bytes});
+  return grown;
 }
 
 bool EarlyMemory::is_plain(uintptr_t address, size_t bytes) const {
-  return bytes != 0 && std::ranges::any_of(plain_, [&](const PlainMapping& mapping) {
-           return mapping.address == address && mapping.bytes == in_whole_pages(bytes);
+  return bytes != 0 && address % kPageBytes == 0 &&
+         std::ranges::any_of(plain_, [&](const PlainMapping& mapping) {
+           return bytes <= mapping.bytes && address - mapping.address <= mapping.bytes - bytes;
          });
 }
 
@@ -103,34 +134,59 @@ size_t EarlyMemory::unused_entry() const {
          plain_.begin();
 }
 
-void EarlyMemory::note_change(const SystemCall& call) {
+std::array<EarlyMemory::Range, 2> EarlyMemory::changed_by(const SystemCall& call) {
   const auto [address, bytes, third, fourth, fifth, sixth] = call.arguments;
+  const Range named{address, bytes};
   switch (call.number) {
     case SYS_mmap:
-      if ((fourth & MAP_FIXED) != 0) forget(address, bytes);
-      break;
+      return {(fourth & MAP_FIXED) != 0 ? named : Range{}};
     case SYS_madvise:
-      if (third != MADV_DONTNEED && third != MADV_FREE && third != MADV_HUGEPAGE) forget(address, bytes);
-      break;
+      return {third != MADV_DONTNEED && third != MADV_FREE && third != MADV_HUGEPAGE ? named : Range{}};
     case SYS_mremap:
-      if ((fourth & MREMAP_FIXED) != 0) forget(fifth, third);
-      [[fallthrough]];
+      if ((fourth & MREMAP_FIXED) != 0) return {named, {fifth, third}};
+      if (third > in_whole_pages(bytes)) return {(fourth & MREMAP_MAYMOVE) != 0 ? named : Range{}};
+      return {Range{address + in_whole_pages(third), in_whole_pages(bytes) - in_whole_pages(third)}};
     case SYS_munmap:
     case SYS_mprotect:
     case SYS_pkey_mprotect:
     case SYS_mlock:
     case SYS_mlock2:
-      forget(address, bytes);
-      break;
+      return {named};
     default:
-      break;
+      return {};
   }
 }
 
-void EarlyMemory::forget(uintptr_t address, size_t bytes) {
-  for (PlainMapping& mapping : plain_) {
-    if (mapping.address - address < bytes || address - mapping.address < mapping.bytes) mapping.bytes = 0;
+bool EarlyMemory::is_changed_by(const SystemCall& call) const {
+  return std::ranges::any_of(changed_by(call), [&](Range range) {
+    return range.bytes != 0 &&
+           std::ranges::any_of(plain_, [&](const PlainMapping& mapping) { return mapping.overlaps(range); });
+  });
+}
+
+void EarlyMemory::note_change(const SystemCall& call) {
+  for (const Range range : changed_by(call)) {
+    if (range.bytes != 0) forget(range);
   }
+}
+
+// What lies on either side is still plain.
+void EarlyMemory::forget(Range range) {
+  const uintptr_t first = page_start(range.address);
+  const uintptr_t after = in_whole_pages(range.address + range.bytes);
+  for (PlainMapping& mapping : plain_) {
+    if (!mapping.overlaps(range)) continue;
+    const uintptr_t end = mapping.address + mapping.bytes;
+    mapping.bytes = first - std::min<uintptr_t>(first, mapping.address);
+    if (after > first && after < end) remember({after, end - after});
+  }
+}
+
+void EarlyMemory::remember(Range range) {
+  const size_t entry = unused_entry();
+  if (entry == plain_.size()) return;
+  plain_[entry].address = range.address;
+  plain_[entry].bytes = in_whole_pages(range.bytes);
 }
 
 }  // namespace farfence::client

@@ -26,13 +26,24 @@ class EarlyMemory {
 
   // ---- Afterwards, on any thread.
 
-  // For every call. An early mapping that mremap enlarges becomes a far one. Returns nothing for any other.
+  // For every call. An early mapping that mremap enlarges becomes a far one, unless the kernel holds one of
+  // its pages: that is EBUSY, as for far memory. Returns nothing for any other.
   std::optional<long> follow(Attachment& attachment, const SystemCall& call);
 
  private:
-  // One that is still as mmap made it, readable and writable. Others stay in mapped_bytes_ for good.
-  struct PlainMapping {
+  struct Range {
     uintptr_t address = 0;
+    size_t bytes = 0;
+  };
+
+  // One, or a part of one, that is still as mmap made it, readable and writable. Others stay in mapped_bytes_
+  // for good.
+  struct PlainMapping {
+    [[nodiscard]] bool overlaps(Range range) const {
+      return bytes != 0 && (address - range.address < range.bytes || range.address - address < bytes);
+    }
+
+    std::atomic<uintptr_t> address = 0;
     std::atomic<size_t> bytes = 0;  // Zero if the entry is unused.
   };
 
@@ -40,8 +51,11 @@ class EarlyMemory {
   [[nodiscard]] size_t unused_entry() const;
   long move_break(uintptr_t address);
   long map(const Arguments& arguments);
+  static std::array<Range, 2> changed_by(const SystemCall& call);
+  [[nodiscard]] bool is_changed_by(const SystemCall& call) const;
   void note_change(const SystemCall& call);
-  void forget(uintptr_t address, size_t bytes);
+  void forget(Range range);
+  void remember(Range range);
 
   uintptr_t arena_address_ = 0;
   size_t break_bytes_ = 0;

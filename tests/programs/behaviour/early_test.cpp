@@ -7,9 +7,12 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <atomic>
+#include <csetjmp>
 #include <thread>
 
 #include "base/linux.h"
@@ -92,6 +95,53 @@ TEST_F(Small, AMappingThatGrowsLaterBecomesFar) {
   EXPECT_EQ(std::ranges::count(grown, std::byte{0}), kLarge - kMiB);
   EXPECT_EQ(msync(early.data(), kPage, MS_ASYNC), -1);
   expect_far(grown);
+}
+
+TEST_F(Small, SoDoesWhatIsLeftOfOne) {
+  const Bytes early = map(3 * kMiB);
+  ASSERT_EQ(mremap(early.data(), 3 * kMiB, 2 * kMiB, 0), early.data());
+  unmap(early.first(kMiB));
+  expect_far(bytes_at(mremap(&early[kMiB], kMiB, kLarge, MREMAP_MAYMOVE), kLarge));
+}
+
+TEST_F(Small, APinnedMappingGrowsOnlyOnceItIsLetGo) {
+  const Bytes early = map_filled(kMiB, 1);
+  io_uring_params parameters{};
+  const long ring = must(syscall(SYS_io_uring_setup, 1, &parameters));
+  const iovec pinned{early.data(), kPage};
+  must(syscall(SYS_io_uring_register, ring, IORING_REGISTER_BUFFERS, &pinned, 1));
+  ASSERT_EQ(mremap(early.data(), kMiB, kLarge, MREMAP_MAYMOVE), MAP_FAILED);
+  EXPECT_EQ(errno, EBUSY);
+  must(syscall(SYS_io_uring_register, ring, IORING_UNREGISTER_BUFFERS, nullptr, 0));
+  const Bytes grown = bytes_at(mremap(early.data(), kMiB, kLarge, MREMAP_MAYMOVE), kLarge);
+  EXPECT_EQ(mismatch(grown.first(kMiB), 1, early.data()), "");
+  expect_far(grown);
+}
+
+TEST_F(Small, AMappingThatAChildSharesGrowsInBoth) {
+  const Bytes early = map_filled(kMiB, 1);
+  const pid_t child = fork();
+  if (child != 0) {
+    EXPECT_EQ(status_of(child), 0);
+  }
+  EXPECT_EQ(mismatch(bytes_at(mremap(early.data(), kMiB, kLarge, MREMAP_MAYMOVE), kMiB), 1, early.data()),
+            "");
+  if (child == 0) _exit(HasFailure() ? 1 : 0);
+}
+
+TEST_F(Small, AMappingThatGrowsKeepsAnotherThreadsLastWrite) {
+  static sigjmp_buf unmapped;
+  std::ignore = signal(SIGSEGV, [](int) { siglongjmp(unmapped, 1); });
+  const Bytes early = map(4 * kMiB);
+  std::atomic<uint64_t> written = 0;
+  std::thread writer([&] {
+    if (sigsetjmp(unmapped, 1) != 0) return;
+    for (;; ++written) *reinterpret_cast<volatile uint64_t*>(early.data()) = written + 1;
+  });
+  while (written == 0) std::this_thread::yield();
+  const void* grown = mremap(early.data(), early.size(), kLarge, MREMAP_MAYMOVE);
+  writer.join();
+  EXPECT_EQ(*static_cast<const uint64_t*>(grown), written);
 }
 
 TEST_F(Small, AMappingThatGrowsKeepsItsAdvice) {
