@@ -19,11 +19,35 @@ static_assert(FARFENCE_PAGE_BYTES == kPageBytes);
 static_assert(FARFENCE_CLASS_LATENCY == static_cast<int>(channel::Class::latency) &&
               FARFENCE_CLASS_BATCH == static_cast<int>(channel::Class::batch));
 
+farfence_options options_in(std::string_view stated) {
+  farfence_options options{};
+  std::copy_n(stated.begin(), std::min(stated.size(), sizeof options), reinterpret_cast<char*>(&options));
+  return options;
+}
+
+void tell_of_replaced_options(const farfence_options& asked, const channel::RunSpec& given) {
+  Message replaced;
+  const auto compare = [&](std::string_view option, auto wanted, auto present) {
+    if (wanted != decltype(wanted){} && wanted != present) replaced.append({" ", option});
+  };
+  compare("name", std::string_view(asked.name != nullptr ? asked.name : ""), given.name.view());
+  compare("reserve_bytes", asked.reserve_bytes, given.reserve_bytes);
+  compare("limit_bytes", asked.limit_bytes, given.limit_bytes);
+  compare("commit_limit_bytes", asked.commit_limit_bytes, given.commit_limit_bytes);
+  compare("run_class", static_cast<channel::Class>(asked.run_class),
+          given.is_latency_class() ? channel::Class::latency : channel::Class::batch);
+  compare("copies", asked.copies, given.copies_wanted());
+  compare("reserve_room_bytes", asked.reserve_room_bytes, given.reserve_room_bytes);
+  if (replaced.view().empty()) return;
+  complain({program_name,
+            " has the terms of its run, or of an earlier farfence_attach, in place of these options:",
+            replaced.view()});
+}
+
 MaybeFailure attach_with(std::string_view stated) {
   if (stated.find_first_not_of('\0', sizeof(farfence_options)) != std::string_view::npos)
     return Failure{FARFENCE_ERROR_INVALID, Message({"an option needs a later release of libfarfence"})};
-  farfence_options options{};
-  std::copy_n(stated.begin(), std::min(stated.size(), sizeof options), reinterpret_cast<char*>(&options));
+  const farfence_options options = options_in(stated);
   const std::string_view name = options.name != nullptr ? options.name : program_name;
   if (options.name != nullptr && name.size() > Name::kCapacity) {
     return Failure{FARFENCE_ERROR_INVALID, Message({"a name can have 64 bytes at most"})};
@@ -122,12 +146,16 @@ farfence_error farfence_attach_sized(const farfence_options* options, size_t opt
   MaybeFailure failure;
   if (farfence_process_6.attach_in_run == nullptr) failure = have_children_start_unattached();
   const std::lock_guard lock(farfence_process_6.attaching);
-  if (current_attachment() != nullptr) return FARFENCE_OK;
-  farfence_process_6.attaching.stay_killable();
-  if (!failure)
-    failure = attach_with({reinterpret_cast<const char*>(options), options != nullptr ? options_bytes : 0});
-  attach_failure = failure ? failure->reason : Message();
-  return failure ? failure->error : FARFENCE_OK;
+  const std::string_view stated(reinterpret_cast<const char*>(options),
+                                options != nullptr ? options_bytes : 0);
+  if (current_attachment() == nullptr) {
+    farfence_process_6.attaching.stay_killable();
+    if (!failure) failure = attach_with(stated);
+    attach_failure = failure ? failure->reason : Message();
+    if (failure) return failure->error;
+  }
+  tell_of_replaced_options(options_in(stated), current_attachment()->invitation.hello.spec);
+  return FARFENCE_OK;
 }
 
 const char* farfence_attach_failure() { return attach_failure.c_str(); }

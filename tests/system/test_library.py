@@ -90,6 +90,34 @@ def test_one_attachment_under_run_and_its_options_stand(cluster, heap):
     assert [partition["name"] for partition in cluster.partitions()] == ["both"]
 
 
+ASKING = f"""
+import ctypes
+options = (ctypes.c_uint64 * 8)(0, 0, 8 << 20, 0, 0, 0, 3, 0)  # A reservation, and three copies.
+library = ctypes.CDLL("{BUILD}/lib/libfarfence.so")
+print(library.farfence_attach_sized(options, ctypes.c_size_t(64)), flush=True)
+input()
+"""
+
+
+def test_a_runs_headroom_is_added_to_the_programs_options(cluster):
+    locking = """address, size = ctypes.c_void_p(), ctypes.c_size_t(16 << 20)
+print(library.farfence_allocate(size, ctypes.byref(address)), ctypes.CDLL(None).mlock(address, size))"""
+    program = cluster.start([sys.executable, "-c", ASKING + locking], heap="local", headroom="16M")
+    assert program.stdout.readline() == "0\n"
+    [partition] = cluster.partitions()
+    assert (partition["reserved_bytes"], partition["copies"]) == (8 << 20, 3)
+    assert program.communicate("\n")[0] == "0 0\n"
+
+
+@pytest.mark.parametrize("heap", ["far", "local"])
+def test_options_that_a_run_replaces_are_named(cluster, heap):
+    def complaint(**terms):
+        return cluster.run([sys.executable, "-c", ASKING], input="\n", heap=heap, **terms).stderr
+
+    assert complaint(limit="16M").endswith("in place of these options: reserve_bytes copies\n")
+    assert complaint(reserve="8M", copies=3) == ""
+
+
 def test_a_run_refuses_a_second_copy_of_the_library(cluster):
     result = cluster.run([BUILD / "tests/archived_squares"], check=False)
     assert result.returncode != 0 and "must link the libfarfence.so" in result.stderr

@@ -17,7 +17,7 @@ constexpr int kExitRefused = 125;
 constexpr int kExitNotExecutable = 126;
 constexpr int kExitNotFound = 127;
 
-// Any of these replaces what farfence_attach states.
+// Any of these replaces what farfence_attach states, except for headroom, which it cannot state.
 Options term_options() {
   const Options options{
       {"name", Type::name, "The run's name (default: the program's)"},
@@ -54,7 +54,9 @@ channel::RunSpec spec_from(const Invocation& call) {
     spec.wait = settings.get("wait") == "spin" ? channel::Wait::spin : channel::Wait::sleep;
   if (settings.get("heap") == "local") {
     spec.heap = channel::Heap::local;
-    const auto is_given = [&](const Option& option) { return settings.has(option.name); };
+    const auto is_given = [&](const Option& option) {
+      return option.name != "headroom" && settings.has(option.name);
+    };
     if (std::ranges::none_of(term_options(), is_given)) spec.name = {};
   } else {
     spec.attaches_late = static_cast<uint8_t>(settings.get("attach") == "late");

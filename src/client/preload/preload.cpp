@@ -189,6 +189,8 @@ MaybeFailure attach_when_asked(const Invitation& programs) {
   if (is_small) return make_heap_far(*own_attachment), std::nullopt;
   Invitation chosen = runs_invitation.hello.spec.name.view().empty() ? programs : runs_invitation;
   chosen.hello.spec.divide_reservation = runs_invitation.hello.spec.divide_reservation;
+  chosen.hello.spec.headroom_bytes = runs_invitation.hello.spec.headroom_bytes;
+  chosen.hello.spec.commit = runs_invitation.hello.spec.commit;
   chosen.hello.spec.owner = runs_invitation.hello.spec.owner;
   chosen.hello.spec.wait = runs_invitation.hello.spec.wait;
   const MaybeFailure failure = join(*own_attachment, chosen);
