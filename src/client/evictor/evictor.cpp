@@ -12,6 +12,7 @@
 #include "client/evictor/last_thread.h"
 #include "client/evictor/later_calls.h"
 #include "client/os/kernel_files.h"
+#include "client/os/libc_names.h"
 #include "client/os/seccomp.h"
 #include "client/traps/call_filter.h"
 
@@ -89,7 +90,7 @@ MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_addres
   phase_ = joining;
   clone_flags_ = kThread | flag_for_tracers();
   const auto entry = [](void* self) { return static_cast<Evictor*>(self)->run(); };
-  if (clone(entry, stack_.end(), clone_flags_, this, nullptr, nullptr, &phase_) < 0) {
+  if (libcs_clone(entry, stack_.end(), clone_flags_, this, nullptr, nullptr, &phase_) < 0) {
     return kernel_failure("start the evictor thread", -errno);
   }
   while (phase_ == joining) sleep_while(phase_, joining);
