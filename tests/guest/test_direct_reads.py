@@ -50,7 +50,8 @@ def export(tmp_path):
 def test_a_direct_read_from_nfs_survives_a_sweep(cluster, export, in_sight):
     enter = [] if in_sight else ["nsenter", f"--mount=/proc/{os.getpid()}/ns/mnt"]
     script = 'mount -t nfs4 127.0.0.1:/ /mnt; exec "$@" 9</mnt/file'
-    reader = cluster.spawn(["unshare", "--mount", "sh", "-ec", script, "sh", *enter, *cluster.prefix(limit="4M"),
+    reader = cluster.spawn(["unshare", "--mount", "sh", "-ec", script, "sh", *enter,
+                            *cluster.prefix(limit="4M", attach="at-once"),
                             sys.executable, "-c", READER, "/dev/fd/9"])
     assert reader.stdout.readline() == "opened\n"
     with server_cut_off():

@@ -60,14 +60,16 @@ def time_service(start_neighbours, seconds, native):
 def forkers(neighbours=8, mib=64, seconds=10, native=0):
     """Each neighbour writes a little, forks, and waits for its child."""
     program = [BUILD / "tests" / "faults" / "neighbour", "fork", mib * MiB]
-    return time_service(lambda start: [start([*program, random.getrandbits(32)]) for _ in range(neighbours)],
+    return time_service(lambda start: [start([*program, random.getrandbits(32)],
+                                             attach="at-once") for _ in range(neighbours)],
                         seconds, native)
 
 
 def shells(neighbours=24, runs=24, seconds=10, native=0):
     """Each shell starts one small program after another. They are spread over `runs`."""
     script = "echo ok;" + " while /bin/true; do :; done &" * (neighbours // runs) + " wait -n"
-    return time_service(lambda start: [start(["bash", "-c", script]) for _ in range(runs)], seconds, native)
+    return time_service(lambda start: [start(["bash", "-c", script], attach="at-once") for _ in range(runs)], seconds,
+                        native)
 
 
 if __name__ == "__main__":

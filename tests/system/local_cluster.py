@@ -138,9 +138,8 @@ class Cluster:
 
     # Programs. Their options are those of `farfence run`.
 
-    def prefix(self, attach="at-once", **options):
-        """Even a small program is paged, unless `attach` is None or "late"."""
-        return [str(FARFENCE), "run", "--dir", str(self.dir), *flags(attach=attach, **options), "--"]
+    def prefix(self, **options):
+        return [str(FARFENCE), "run", "--dir", str(self.dir), *flags(**options), "--"]
 
     def run(self, argv, check=True, timeout=120, env=None, input=None, **options):
         return execute(self.prefix(**options) + list(argv), check=check, timeout=timeout, env=env, input=input)

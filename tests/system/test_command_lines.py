@@ -24,7 +24,7 @@ def test_a_bad_command_line_exits_with_2(tmp_path, words):
 
 @pytest.mark.parametrize("name", [os.fsdecode(b"caf\xe9"), "\u5206" * 22], ids=["Latin-1", "cut inside a character"])
 def test_a_run_is_found_under_the_name_that_is_shown(cluster, tmp_path, name):
-    cluster.start([shutil.copy("/bin/cat", tmp_path / name)])
+    cluster.start([shutil.copy("/bin/cat", tmp_path / name)], attach="at-once")
     [partition] = wait_until(cluster.partitions)
     for spelling in partition["name"], os.fsdecode(os.fsencode(name)[:64]):
         cluster.cli("set", spelling, "--limit=8M")

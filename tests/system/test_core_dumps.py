@@ -15,7 +15,7 @@ def dumped_bytes(pid):
 def test_the_hosts_core_has_no_tables_or_pages_of_processes(cluster):
     def start(count):
         for _ in range(count):
-            assert cluster.start(["sh", "-c", "echo; read line"]).stdout.readline() == "\n"
+            assert cluster.start(["sh", "-c", "echo; read line"], attach="at-once").stdout.readline() == "\n"
         return dumped_bytes(cluster.pid("host0"))
 
     before = start(1)

@@ -10,7 +10,7 @@ def gdb(*commands):
 
 def test_a_breakpoint_may_lie_in_code_that_farfences_thread_runs(cluster):
     debugger = gdb("handle SIGSYS nostop noprint pass", "set breakpoint pending on", "break memcpy if $rsp == 0", "run")
-    assert "exited normally" in execute([*debugger, "--args", *cluster.prefix(), "true"]).stdout
+    assert "exited normally" in execute([*debugger, "--args", *cluster.prefix(attach="at-once"), "true"]).stdout
 
 
 def test_a_core_file_leaves_out_the_addresses_that_the_library_reserves(cluster, tmp_path):

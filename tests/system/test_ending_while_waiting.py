@@ -131,7 +131,7 @@ def test_while_it_attaches_to_a_paused_daemon(cluster):
 
 def test_while_the_kernel_tells_a_paused_daemon_of_a_fork(cluster):
     source = "import os\nprint('ready')\nwhile True: os.waitpid(os.fork() or os._exit(0), 0)"
-    program = cluster.start([sys.executable, "-u", "-c", source])
+    program = cluster.start([sys.executable, "-u", "-c", source], attach="at-once")
     assert program.stdout.readline() == "ready\n"
 
     def pause_catches_it():

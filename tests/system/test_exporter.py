@@ -70,7 +70,7 @@ def test_counters_include_what_lived_between_two_scrapes(cluster, whole_run):
     target = start_exporter(cluster)
     if not whole_run:
         script = cluster.start(["sh", "-c", 'read go; "$@"; echo done; read end', "sh", sys.executable, "-c", STEP],
-                               name="job", limit="8M")
+                               name="job", limit="8M", attach="at-once")
         wait_until(cluster.partitions)
     before = pages_read(target)
     if whole_run:

@@ -20,7 +20,7 @@ def own_filters():
 
 def saved_environment(cluster):
     """As a scheduler gets it from a script. The script goes on, and so keeps its run open."""
-    script = cluster.start(["sh", "-c", r"env -0; printf '\0\n'; read line"], limit="8M")
+    script = cluster.start(["sh", "-c", r"env -0; printf '\0\n'; read line"], limit="8M", attach="at-once")
     text = ""
     while not text.endswith("\0\0\n"):
         text += script.stdout.readline()
@@ -40,8 +40,8 @@ def test_such_a_job_is_refused_a_ring_from_outside(cluster):
 
 
 def test_a_run_inside_a_run_starts_and_adds_no_filter(cluster):
-    inner = [*cluster.prefix(name="service", reserve="8M"), "cat", "/proc/self/status"]
-    assert filters_in(cluster.run(inner, name="script").stdout) == [own_filters() + 1]
+    inner = [*cluster.prefix(name="service", reserve="8M", attach="at-once"), "cat", "/proc/self/status"]
+    assert filters_in(cluster.run(inner, name="script", attach="at-once").stdout) == [own_filters() + 1]
 
 
 def test_the_doctor_blames_no_host_for_a_run_around_it(cluster):

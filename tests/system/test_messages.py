@@ -59,5 +59,6 @@ def test_none_kills_or_hangs_a_program_whose_stderr_is_not_read(cluster, provoke
 
 def test_a_refused_program_is_told_of_where_its_errors_would_have_gone(cluster):
     refused = BUILD / "tests/programs/without_libc"
-    result = subprocess.run([*cluster.prefix(), "sh", "-c", f"{refused} 2>&1"], capture_output=True, timeout=60)
+    result = subprocess.run([*cluster.prefix(attach="at-once"), "sh", "-c", f"{refused} 2>&1"], capture_output=True,
+                            timeout=60)
     assert b"farfence: refusing to run" in result.stdout

@@ -2,6 +2,8 @@
 
 import signal
 
+import pytest
+
 from local_cluster import BUILD, execute
 
 PIPELINES = """
@@ -13,7 +15,7 @@ done
 
 
 def test_forks_and_execs_wait_for_a_restarting_host_daemon(cluster):
-    shell = cluster.start(["bash", "-c", PIPELINES])
+    shell = cluster.start(["bash", "-c", PIPELINES], attach="at-once")
     assert shell.stdout.readline() == "ready\n"
     for _ in range(5):
         cluster.restart("host0")
@@ -21,10 +23,13 @@ def test_forks_and_execs_wait_for_a_restarting_host_daemon(cluster):
     assert shell.wait(timeout=60) == 0
 
 
-def test_the_program_keeps_its_own_sigsys(cluster):
-    assert cluster.run(["sh", "-c", "trap 'echo caught' SYS; /bin/true; kill -SYS $$"]).stdout == "caught\n"
-    assert cluster.run(["sh", "-c", "trap '' SYS; kill -SYS $$; echo ignored"]).stdout == "ignored\n"
-    assert cluster.run(["sh", "-c", "ulimit -c 0; kill -SYS $$"], check=False).returncode == -signal.SIGSYS
+@pytest.mark.parametrize("attach", ["late", "at-once"])
+def test_the_program_keeps_its_own_sigsys(cluster, attach):
+    assert cluster.run(["sh", "-c", "trap 'echo caught' SYS; /bin/true; kill -SYS $$"],
+                       attach=attach).stdout == "caught\n"
+    assert cluster.run(["sh", "-c", "trap '' SYS; kill -SYS $$; echo ignored"], attach=attach).stdout == "ignored\n"
+    assert cluster.run(["sh", "-c", "ulimit -c 0; kill -SYS $$"], check=False,
+                       attach=attach).returncode == -signal.SIGSYS
 
 
 def test_preloading_outside_a_run_is_refused():

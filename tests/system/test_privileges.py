@@ -127,11 +127,12 @@ def test_it_follows_a_change_that_comes_while_it_looks(cluster):
 
 def test_a_program_that_has_lowered_its_effective_group_can_start_another(cluster):
     script = "import os; os.setegid(4101); os.execv('/bin/sh', ['sh', '-pc', 'id -g | cat'])"
-    result = execute([*cluster.prefix(), sys.executable, "-c", script])
+    result = execute([*cluster.prefix(attach="at-once"), sys.executable, "-c", script])
     assert result.stdout == "4101\n" and "stays local" in result.stderr
 
 
 def test_it_may_not_where_that_could_raise_the_group_again(cluster):
     script = "import os; os.setegid(4101); os.execv('/bin/true', ['true'])"
-    result = execute([*cluster.prefix(), "setpriv", "--no-new-privs", sys.executable, "-c", script], check=False)
+    result = execute([*cluster.prefix(attach="at-once"), "setpriv", "--no-new-privs", sys.executable, "-c", script],
+                     check=False)
     assert result.returncode == 1 and "real and effective ids differ" in result.stderr

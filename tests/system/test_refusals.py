@@ -61,7 +61,7 @@ def test_an_allocation(make_cluster, layout, terms, cause, reason):
 
 def test_an_allocation_without_a_second_donor(make_cluster):
     cluster = make_cluster(cache="64M", donors=1)
-    result = cluster.run(["sort", __file__], name="greedy", check=False)
+    result = cluster.run(["sort", __file__], name="greedy", check=False, attach="at-once")
     result.stderr = "\n".join(line for line in result.stderr.splitlines() if "cannot allocate" in line)
     assert_named(cluster, result, "replicas", "two failure domains")
 

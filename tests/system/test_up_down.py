@@ -71,12 +71,12 @@ def test_down_and_empty_discard_pages_that_are_kept_elsewhere(elsewhere, make_cl
     identity = cluster.node("donor2")["identity"]
     cluster.restart("donor2", empty=True)
     assert cluster.node("donor2")["identity"] != identity
-    program = cluster.start(["sh", "-c", "echo ready; read line"])
+    program = cluster.start(["sh", "-c", "echo ready; read line"], attach="at-once")
     assert program.stdout.readline() == "ready\n"
     cluster.cli("down")
     assert os.listdir(elsewhere) == ["run-notes"]
     cluster.up()
-    cluster.run(["true"])
+    cluster.run(["true"], attach="at-once")
 
 
 def test_down_leaves_a_file_that_is_no_store_or_is_anothers(elsewhere, make_cluster):
@@ -189,7 +189,8 @@ def test_an_interrupted_up_leaves_nothing(tmp_path):
 
 def test_run_becomes_the_program(make_cluster):
     cluster = make_cluster(hosts=2)
-    program = cluster.start(["sh", "-c", "echo $$; read x; exit 7"], host=1, name="graph", reserve="8M")
+    program = cluster.start(["sh", "-c", "echo $$; read x; exit 7"], host=1, name="graph", reserve="8M",
+                            attach="at-once")
     assert int(program.stdout.readline()) == program.pid
     first, second = (host["partitions"] for host in cluster.status()["hosts"])
     assert not first

@@ -99,6 +99,7 @@ def test_frames_that_do_not_come_free(cluster):
 
 def test_a_crowded_core(cluster):
     crowd = "for i in 1 2 3 4 5 6 7 8; do while :; do :; done & done; wait"
-    cluster.start(["nice", "taskset", "-c", max(os.sched_getaffinity(0)), "sh", "-c", crowd], name="service")
+    cluster.start(["nice", "taskset", "-c", max(os.sched_getaffinity(0)), "sh", "-c", crowd], name="service",
+                  attach="at-once")
     await_verdict(cluster, r"a core\. The cores were used by.*\nIt may use only 1 of")
     assert json.loads(cluster.cli("explain", "service", "--json").stdout)["waits"]["saturation"]["cores"] > 0

@@ -16,6 +16,8 @@ LINKED_PROGRAM = BUILD / "tests/programs/linked_behaviour"
 LOADED_PROGRAM = BUILD / "tests/programs/loaded_behaviour"
 QUOTA = 8 * MiB
 ALLOCATORS = ["libjemalloc.so.2", find_library("mimalloc") or "libmimalloc.so.2", "libtcmalloc_minimal.so.4"]
+# The program's inline calls have it paged from its start. These cases start others, which would stay small.
+WITH_PAGED_CHILDREN = "Exec|Spawning|Vfork|OwnListWhoseHeadIsFar"
 MAX_MAP_COUNT = int(Path("/proc/sys/vm/max_map_count").read_text())
 KNOWN_BUGS = {
     "FirstInlineHandler.WaitsForACallThatIsUnderWay": pytest.mark.known_bug(
@@ -75,7 +77,7 @@ def test_case(case, request, tmp_path):
     assert_passed(run_cases(case, tmp_path))
     cluster = request.getfixturevalue("slow_cluster" if case.endswith("/moving") else "fast_cluster")
     kills = kills_logged(cluster)
-    attach = "late" if case.endswith("/clean") else "at-once"
+    attach = "at-once" if re.search(WITH_PAGED_CHILDREN, case) and not case.endswith("/clean") else None
     result = run_cases(case, tmp_path, cluster.prefix(limit=QUOTA, attach=attach), QUOTA_BYTES=str(QUOTA))
     if not ("OrStopsLoudly" in case and stopped_loudly(result, kills_logged(cluster) > kills)):
         assert_passed(result)

@@ -94,7 +94,8 @@ os._exit(0)
 def test_in_a_pipe_while_their_mapping_changes(cluster, change, undo):
     """Where /sys is hidden, every dirty page is tested for a holder."""
     without_sys = ["unshare", "--mount", "sh", "-ec", 'mount -t tmpfs none /sys; exec "$@"', "sh"]
-    sender = [*cluster.prefix(limit="8M"), sys.executable, "-c", SENDER.format(change=change, undo=undo)]
+    sender = [*cluster.prefix(limit="8M", attach="at-once"), sys.executable, "-c",
+              SENDER.format(change=change, undo=undo)]
     result = execute([*without_sys, *sender], check=False)
     assert result.returncode != -signal.SIGALRM, "the sender hung"
     assert (result.returncode, result.stderr) == (0, "")

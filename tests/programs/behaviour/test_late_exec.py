@@ -21,7 +21,8 @@ def has_become_echo(pid):
 @pytest.mark.parametrize("kind", ["mutex", "discarded-mutex", "own-list", "tid-word"])
 def test_exec_waits_for_the_host_daemon_only_while_the_evictor_lives(kind, make_cluster):
     cluster = make_cluster(cache="16M", donor_size="1G")
-    program = cluster.start([LATE_EXEC, kind], env={**os.environ, "QUOTA_BYTES": str(8 * MiB)}, limit="8M")
+    program = cluster.start([LATE_EXEC, kind], env={**os.environ, "QUOTA_BYTES": str(8 * MiB)}, limit="8M",
+                            attach="at-once")
     assert program.stdout.readline() == "ready\n"
     cluster.pause("host0")
     print(file=program.stdin, flush=True)

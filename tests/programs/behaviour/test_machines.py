@@ -60,7 +60,7 @@ def test_only_the_host_needs_the_device_and_nothing_needs_the_call(machine, dire
 
 def test_a_program_that_may_not_look_for_held_pages_is_refused_at_once(cluster):
     """Whatever the machine has now, it may come to hold some."""
-    for command in [BUILD / "examples/squares"], [*cluster.prefix(), "true"]:
+    for command in [BUILD / "examples/squares"], [*cluster.prefix(attach="at-once"), "true"]:
         result = execute([*faking(MBIND, error=errno.EPERM), *command], check=False, env=cluster.env())
         assert result.returncode != 0 and "mbind is forbidden" in result.stderr
 
@@ -78,7 +78,8 @@ def test_far_memory_is_never_mergeable(inherited, cluster):
     merge = "import ctypes, os, sys; ctypes.CDLL(None).prctl(67, 1, 0, 0, 0);"
     before = [sys.executable, "-c", merge + "os.execv(sys.argv[1], sys.argv[1:])"] if inherited else []
     show = ("" if inherited else merge) + "print(open('/proc/self/smaps').read())"
-    flags = re.findall("VmFlags:(.*)", execute([*before, *cluster.prefix(), sys.executable, "-c", show]).stdout)
+    flags = re.findall("VmFlags:(.*)",
+                       execute([*before, *cluster.prefix(attach="at-once"), sys.executable, "-c", show]).stdout)
     far = [line.split() for line in flags if "uw" in line.split()]
     assert far and not any("mg" in words for words in far)
     assert not inherited or any("mg" in line.split() for line in flags)

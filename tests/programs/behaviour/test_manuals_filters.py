@@ -32,7 +32,8 @@ def test_paging_fork_mprotect_and_mremap_work(cluster, kind, machine):
 @pytest.mark.parametrize("kind", ["unit", "container"])
 def test_a_static_child_starts(cluster, kind):
     script = ["sh", "-c", f"{BUILD}/tests/programs/static_sweeper 1"]
-    assert execute([sys.executable, manual.__file__, kind, *cluster.prefix(), *script], input="").stdout == "ready\n"
+    assert execute([sys.executable, manual.__file__, kind, *cluster.prefix(attach="at-once"), *script],
+                   input="").stdout == "ready\n"
 
 
 @pytest.mark.parametrize("kind", ["unit", "container"])
@@ -61,16 +62,17 @@ assert block[:] == b"c" * len(block)
 @pytest.mark.parametrize("kind", ["unit", "container"])
 def test_dirty_read_only_pages_leave(cluster, kind):
     """They are copied, where others are moved."""
-    execute([sys.executable, manual.__file__, kind, *cluster.prefix(limit="8M"), sys.executable, "-c", PROTECTOR])
+    execute([sys.executable, manual.__file__, kind, *cluster.prefix(limit="8M", attach="at-once"), sys.executable, "-c",
+             PROTECTOR])
 
 
 def test_a_filter_that_would_kill_later_kills_at_the_start(cluster):
     for call in MBIND, PROCESS_MADVISE, POLL, LSEEK, SCHED_YIELD, NANOSLEEP:
-        argv = ["prlimit", "--core=0", *cluster.prefix(), *faking(call, error=KILL), "echo", "started"]
+        argv = ["prlimit", "--core=0", *cluster.prefix(attach="at-once"), *faking(call, error=KILL), "echo", "started"]
         result = execute(argv, check=False)
         assert (result.returncode, result.stdout) == (-signal.SIGSYS, ""), call
 
 
 def test_one_that_fails_a_needed_call_has_it_named(cluster):
-    result = execute([*faking(NANOSLEEP, error=errno.EPERM), *cluster.prefix(), "true"], check=False)
+    result = execute([*faking(NANOSLEEP, error=errno.EPERM), *cluster.prefix(attach="at-once"), "true"], check=False)
     assert result.returncode != 0 and "nanosleep is forbidden" in result.stderr

@@ -26,7 +26,8 @@ int main(void) {{
 
 @pytest.mark.parametrize("library", ["libfarfence.so", "libfarfence-preload.so"])
 def test_the_libraries_bind_no_such_name(library):
-    symbols = execute(["nm", "-D", "--just-symbols", "--without-symbol-versions", BUILD / "lib" / library]).stdout.split()
+    symbols = execute(["nm", "-D", "--just-symbols", "--without-symbol-versions",
+                       BUILD / "lib" / library]).stdout.split()
     assert "farfence_attach" in symbols and [name for name in symbols if not RESERVED.match(name)] == []
 
 

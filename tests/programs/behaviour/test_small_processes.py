@@ -13,7 +13,6 @@ from test_cases import QUOTA, assert_passed, list_cases, run_cases
 from test_static_children import static_program
 
 EARLY = BUILD / "tests/programs/early_behaviour"
-LATE = {"attach": None}  # The default, which the rig would replace.
 LAUNCHERS = {"sh": ["sh", "-c", '"$@"; exit', "sh"], "bash": ["bash", "-c", '"$@" | cat', "bash"],
              "python": ["/usr/bin/python3", "-Sc", "import json, subprocess, sys; subprocess.run(sys.argv[1:])"]}
 LARGE = f"heap = b'1' * {48 * MiB}; print('full', flush=True); input(); print(heap.count(b'1') >> 20)"
@@ -33,7 +32,7 @@ def run_in_top(cluster, name):
 
 @pytest.mark.parametrize("case", list_cases(program=EARLY))
 def test_case(cluster, case, tmp_path):
-    assert_passed(run_cases(case, tmp_path, cluster.prefix(limit=QUOTA, wait="spin", **LATE), EARLY))
+    assert_passed(run_cases(case, tmp_path, cluster.prefix(limit=QUOTA, wait="spin"), EARLY))
 
 
 @needs_root
@@ -46,21 +45,21 @@ def test_a_launcher_starts_what_it_can_natively(cluster, launcher, tmp_path):
     for command in ([set_uid], [with_a_ring], ["unshare", "-U", "id"], ["sh", "-c", "ulimit -v 500000; /bin/echo ran"],
                     ["grep", "-E", "Seccomp|NoNewPrivs|Threads", "/proc/self/status"],
                     ["chroot", tmp_path, "/static"], ["su", "nobody", "-s", "/bin/sh", "-c", "mount --version"]):
-        far = cluster.run([*LAUNCHERS[launcher], *command], **LATE)
+        far = cluster.run([*LAUNCHERS[launcher], *command])
         assert (far.stdout, far.stderr) == (execute(command).stdout, "") and far.stdout
 
 
 def test_sort_stays_small_for_the_buffer_with_which_it_reads_a_pipe(cluster):
     command = ["sh", "-c", "echo | sort - /proc/self/status | grep -e Seccomp: -e Threads"]
-    assert cluster.run(command, **LATE).stdout == execute(command).stdout
+    assert cluster.run(command).stdout == execute(command).stdout
 
 
 def test_a_program_with_inline_calls_is_guarded_from_its_start(cluster, tmp_path):
-    assert_passed(run_cases("EveryKindOfRing.*", tmp_path, cluster.prefix(limit=QUOTA, **LATE), QUOTA_BYTES=str(QUOTA)))
+    assert_passed(run_cases("EveryKindOfRing.*", tmp_path, cluster.prefix(limit=QUOTA), QUOTA_BYTES=str(QUOTA)))
 
 
 def test_a_scripts_large_program_has_the_runs_terms_and_outlasts_a_restart(cluster):
-    script = cluster.start([*LAUNCHERS["sh"], sys.executable, "-c", LARGE], name="nightly", limit="8M", **LATE)
+    script = cluster.start([*LAUNCHERS["sh"], sys.executable, "-c", LARGE], name="nightly", limit="8M")
     assert script.stdout.readline() == "full\n"
     [large] = cluster.partitions("nightly")
     assert large["committed_bytes"] >= 48 * MiB and large["resident_bytes"] <= 8 * MiB
@@ -75,15 +74,15 @@ def test_top_shows_what_a_static_program_keeps_local(cluster, tmp_path):
     hog = static_program(tmp_path, """
         if (argc == 1) return fork() ? pause() : execve(argv[0], (char*[]){"", "", 0}, 0);
         __builtin_memset(sbrk(40 << 20), 1, 40 << 20); write(1, "full\\n", 5); pause();""")
-    assert cluster.start(["env", hog], name="hog", **LATE).stdout.readline() == "full\n"
+    assert cluster.start(["env", hog], name="hog").stdout.readline() == "full\n"
     assert 40 * MiB <= run_in_top(cluster, "hog")["local_bytes"] < 48 * MiB
     assert "LOCAL" in cluster.cli("top", "--interval=1ms").stdout
 
 
 def test_a_small_process_keeps_its_run_open(cluster):
-    script = cluster.start(["sh", "-c", "exec 3<&0; read line <&3 &"], name="detached", **LATE)
+    script = cluster.start(["sh", "-c", "exec 3<&0; read line <&3 &"], name="detached")
     script.wait()
-    cluster.run(["true"], name="later", **LATE)
+    cluster.run(["true"], name="later")
     wait_until(lambda: not run_in_top(cluster, "later"))
     assert run_in_top(cluster, "detached")["processes"] == 1
     script.stdin.close()
@@ -98,6 +97,6 @@ def test_an_ordinary_users_script_has_no_filter_but_its_large_program_has(cluste
     with tempfile.TemporaryDirectory() as directory:  # That user may not be able to read the build.
         os.chmod(directory, 0o755)
         library = shutil.copy(BUILD / "lib/libfarfence-preload.so", directory)
-        invitation = cluster.run(["printenv", "FARFENCE_RUN"], limit="8M", **LATE).stdout.strip()
+        invitation = cluster.run(["printenv", "FARFENCE_RUN"], limit="8M").stdout.strip()
         result = execute(script, user="nobody", env={"LD_PRELOAD": library, "FARFENCE_RUN": invitation})
     assert result.stdout == execute(show.split()).stdout + "NoNewPrivs:\t1\nSeccomp:\t2\n"

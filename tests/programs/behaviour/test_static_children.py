@@ -27,9 +27,16 @@ PARENTS = {"shell": ["sh", "-c", '"$@"; exit', "sh"], "large": LARGE_PARENT, "in
            "unlimited stack": ["prlimit", "--stack=unlimited", "env"]}
 
 
+class PagingAtOnce(Cluster):
+    """A small process has no filter to pass on."""
+
+    def prefix(self, **options):
+        return super().prefix(attach="at-once", **options)
+
+
 @pytest.fixture(scope="module")
 def cluster():
-    with Cluster(cache="64M", donor_size="2G") as cluster:
+    with PagingAtOnce(cache="64M", donor_size="2G") as cluster:
         yield cluster
 
 
@@ -216,4 +223,4 @@ def test_one_cannot_lower_an_id_that_exec_might_raise_again(cluster, tmp_path, c
     """Without CAP_SYS_ADMIN the filter takes no_new_privs, under which Linux 6.12 does that."""
     program = static_program(tmp_path, f'return {change} ? !write(1, "refused", 7) : !write(1, "done", 4);')
     container = ["setpriv", "--bounding-set=-sys_admin"] if contained else []
-    assert execute([*container, *cluster.prefix(attach="at-once"), "env", program]).stdout == result
+    assert execute([*container, *cluster.prefix(), "env", program]).stdout == result

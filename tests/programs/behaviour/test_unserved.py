@@ -155,5 +155,6 @@ def test_a_filter_may_kill_for_io_uring(cluster):
 
 
 def test_a_program_that_may_use_neither_kind_of_asynchronous_io_is_refused(cluster):
-    result = cluster.run([*WITHOUT_RINGS, *faking(IO_SETUP, error=errno.EPERM), "/bin/true"], check=False)
+    result = cluster.run([*WITHOUT_RINGS, *faking(IO_SETUP, error=errno.EPERM), "/bin/true"], check=False,
+                         attach="at-once")
     assert result.returncode == 126 and "paging needs io_setup" in result.stderr

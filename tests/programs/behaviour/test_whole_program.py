@@ -207,7 +207,7 @@ def test_a_thousand_killed_children_leave_nothing_behind(make_cluster):
 
 
 def test_pipelines_keep_pid_and_status(cluster):
-    shell = cluster.start(["sh", "-c", f"echo $$; echo sweep | {SWEEPER} 64 | cat; kill -USR1 $$"])
+    shell = cluster.start(["sh", "-c", f"echo $$; echo sweep | {SWEEPER} 64 | cat; kill -USR1 $$"], attach="at-once")
     assert shell.communicate()[0].split() == [str(shell.pid), "ready", "ok"]
     assert shell.returncode == -signal.SIGUSR1
 
@@ -234,7 +234,7 @@ def test_the_leak_sanitizer_can_start_its_tracer(cluster, tmp_path):
 
 
 def assert_refused(cluster, argv, reason):
-    result = cluster.run(argv, check=False, input="")
+    result = cluster.run(argv, check=False, input="", attach="at-once")
     assert result.returncode != 0 and result.stdout == ""
     assert reason in result.stderr
 
@@ -291,7 +291,8 @@ def test_one_that_gains_nothing_by_it_is_paged(cluster, wrapper, tmp_path):
     """As `su` and `mount` are for root."""
     program = shutil.copy("/bin/dash", tmp_path)
     os.chmod(program, 0o6755)
-    assert "farfence-evict" in cluster.run([*wrapper, program, "-c", "cat /proc/$$/task/*/comm; exit"]).stdout
+    assert "farfence-evict" in cluster.run([*wrapper, program, "-c", "cat /proc/$$/task/*/comm; exit"],
+                                           attach="at-once").stdout
     os.chown(program, 0, 65534)
     os.chmod(program, 0o6755)
     assert_refused(cluster, [*wrapper, program], "set-gid")

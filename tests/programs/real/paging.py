@@ -19,7 +19,7 @@ class Outcome:
 def run_far(job: Job, native: Trial, cluster: Cluster, limit: int | None, kill_at_misses: int | None = None,
             sample_seconds: float = 0.02) -> Outcome:
     """Repeats the native trial. The fullest donor is killed once the job has missed `kill_at_misses` times."""
-    trial = replace(native, prefix=cluster.prefix(name=job.name, limit=limit, attach="late"), seconds=0)
+    trial = replace(native, prefix=cluster.prefix(name=job.name, limit=limit), seconds=0)
     outcome = Outcome()
     misses: dict[int, int] = {}
     with ThreadPoolExecutor(1) as pool:
