@@ -37,17 +37,17 @@ class Fetcher {
     // Only a fault wakes the daemon.
     const auto absent =
         std::ranges::find_if(addresses, [&](const void* address) { return is_absent(address); });
-    if (absent != addresses.end()) await({absent, 1});
+    if (absent != addresses.end()) std::ignore = await({absent, 1});
   }
 
   // Returns how many were absent.
   [[gnu::noinline]] size_t fetch(Addresses addresses) const {
     size_t absent = 0;
-    while (!addresses.empty()) {
+    for (bool is_prompt = true; !addresses.empty();) {
       const Addresses batch = addresses.first(std::min(addresses.size(), kBatchAddresses));
       addresses = addresses.subspan(batch.size());
       absent += ask_for(batch);
-      await(batch);
+      is_prompt = is_prompt && await(batch);
     }
     return absent;
   }
@@ -100,7 +100,8 @@ class Fetcher {
     return absent;
   }
 
-  void await(Addresses batch) const {
+  // Returns false if the pages are slow to come.
+  [[nodiscard]] bool await(Addresses batch) const {
     const SpinBudget spin(kSpinMicroseconds);
     for (const void* address : batch) {
       while (would_fault(address)) {
@@ -110,9 +111,10 @@ class Fetcher {
               for_write_ ? MADV_POPULATE_WRITE : MADV_POPULATE_READ);
           break;
         }
-        if (!spin.pause()) return;
+        if (!spin.pause()) return false;
       }
     }
+    return true;
   }
 
   const Arena& arena_;

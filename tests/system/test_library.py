@@ -269,3 +269,18 @@ library.farfence_discard(address, ctypes.c_size_t(size))
     wait_until(lambda: "SigBlk:\tffff" in Path(f"/proc/{program.pid}/status").read_text(), what="the call")
     program.terminate()
     assert program.wait(timeout=10) == -signal.SIGTERM
+
+
+def test_a_fetch_stops_spinning_once_pages_fail_to_come(cluster):
+    """An uncommitted page never does. To spin for each of these batches would take ten seconds."""
+    execute(python("""
+import time
+never = ctypes.c_void_p()
+assert library.farfence_reserve(ctypes.c_size_t(4096), ctypes.byref(never)) == 0
+addresses = (ctypes.c_void_p * (64 * 50_000))()
+addresses[::64] = [never.value] * 50_000
+assert memory[::4096] == marks  # The daemon now polls.
+began = time.thread_time()
+library.farfence_fetch(addresses, ctypes.c_size_t(len(addresses)))
+assert time.thread_time() - began < 2
+"""), env=cluster.env())
