@@ -165,11 +165,17 @@ constinit StoreHandler installed_store_handler = nullptr;
 constinit Code detoured_code;
 constinit Code loaders_code;
 
-// libc has asked the processor already, which is slow in a virtual machine.
-void choose_vectors_to_save() {
-  if (CPU_FEATURE_ACTIVE(AVX)) std::tie(farfence_vector_parts, farfence_vector_bytes) = std::pair(0x07, 832);
-  if (CPU_FEATURE_ACTIVE(AVX512F))
-    std::tie(farfence_vector_parts, farfence_vector_bytes) = std::pair(0xe7, 2688);
+// By the level of x86-64 that its notes ask for.
+bool is_built_for_avx512(const LoadedCode& libc) {
+  using namespace std::string_view_literals;
+  return !libc.notes_with("\2\x80\0\xc0\4\0\0\0\xf"sv).empty();
+}
+
+// Those of AVX-512 take much of the program's stack, so they are saved only where libc may keep values there.
+void choose_vectors_to_save(const LoadedCode& libc) {
+  auto choice = std::tie(farfence_vector_parts, farfence_vector_bytes);
+  if (CPU_FEATURE_ACTIVE(AVX)) choice = std::pair(0x07, 832);
+  if (is_built_for_avx512(libc)) choice = std::pair(0xe7, 2688);
 }
 
 // Pages that a 32-bit jump from anywhere in `code` reaches.
@@ -327,7 +333,13 @@ MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler, Stor
                  " is not supported: its memory system calls and robust mutexes cannot all be diverted"})};
   }
 
-  choose_vectors_to_save();
+  if (std::ranges::any_of(sites.calls.all(), has_breakpoint)) {
+    return Failure{FARFENCE_ERROR_SYSTEM,
+                   Message({"a breakpoint lies on one of the C library's memory or process calls, which must "
+                            "first be diverted: set it once the program has reached main"})};
+  }
+
+  choose_vectors_to_save(libc);
   installed_handler = handler;
   installed_store_handler = after_pending;
   detoured_code = libc.code;

@@ -306,6 +306,26 @@ bool LoadedCode::is_in_other_instruction(const uint8_t* address) const {
   return at == end;
 }
 
+std::string_view LoadedCode::notes_with(std::string_view bytes) const {
+  struct Search {
+    uintptr_t address;
+    std::string_view bytes;
+    std::string_view found;
+  } search{reinterpret_cast<uintptr_t>(code.data()), bytes, {}};
+  const auto look_in_object = [](dl_phdr_info* object, size_t, void* state) {
+    auto& [address, wanted, found] = *static_cast<Search*>(state);
+    if (segment_holding(*object, address).empty()) return 0;
+    for (const ElfW(Phdr) & segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+      const std::string_view notes(reinterpret_cast<const char*>(object->dlpi_addr + segment.p_vaddr),
+                                   segment.p_memsz);
+      if (segment.p_type == PT_NOTE && !std::ranges::search(notes, wanted).empty()) found = notes;
+    }
+    return 1;
+  };
+  for_each_object(look_in_object, &search);
+  return search.found;
+}
+
 Code LoadedCode::function_at(const uint8_t* address) const {
   const auto next = std::ranges::upper_bound(functions, address - origin, {}, &Function::start);
   return {next == functions.begin() ? code.data() : origin + std::prev(next)->start,
@@ -321,6 +341,15 @@ bool find_calls(const LoadedCode& libc, std::span<const int> numbers, Sites& sit
     function = libc.function_at(at);
     return !may_have_wanted_call(function, wanted) || CallFinder(function, wanted).find(sites);
   });
+}
+
+bool has_breakpoint(const Site& site) {
+  for (uint8_t* at = site.displaced.data(); at < std::to_address(site.displaced.end());) {
+    const std::optional<Instruction> next = decode(at);
+    if (!next || next->is(kBreakpoint)) return true;
+    at = next->end;
+  }
+  return false;
 }
 
 Site entry_of(void* function) {

@@ -12,6 +12,7 @@
 #include <array>
 #include <cstdint>
 #include <span>
+#include <string_view>
 
 struct dl_phdr_info;
 
@@ -53,6 +54,8 @@ struct LoadedCode {
   static LoadedCode of_libc();
   static LoadedCode of_loader();
 
+  // Its object's segment of notes that has these bytes, if there is one.
+  [[nodiscard]] std::string_view notes_with(std::string_view bytes) const;
   // The function that holds this address, with any padding after it.
   [[nodiscard]] Code function_at(const uint8_t* address) const;
   // Whether this byte is known to be part of some other instruction than a `syscall`.
@@ -72,6 +75,9 @@ struct LoadedCode {
 // Each site ends at a `syscall`. Futex calls for priority inheritance are always wanted. These return false
 // on failure, and add their sites in order.
 bool find_calls(const LoadedCode& libc, std::span<const int> numbers, Sites& sites);
+
+// A debugger will put its byte back, over any jump.
+bool has_breakpoint(const Site& site);
 
 // The first instructions of a function. They are empty if they cannot run elsewhere.
 Site entry_of(void* function);

@@ -1,14 +1,12 @@
 // A list is hexadecimal numbers, each followed by a comma: a checksum, and then one for each site.
 #include "client/os/site_list.h"
 
-#include <link.h>
 #include <sys/syscall.h>
 
 #include <charconv>
 #include <optional>
 
 #include "base/release.h"
-#include "client/os/libc_names.h"
 
 namespace farfence::client {
 namespace {
@@ -23,21 +21,8 @@ struct PackedSite {
 
 // The segment of notes that has its object's build id, if there is one.
 std::string_view build_id_of(const LoadedCode& code) {
-  std::pair<const LoadedCode*, std::string_view> search{&code, {}};
-  const auto look_in_object = [](dl_phdr_info* object, size_t, void* state) {
-    using namespace std::string_view_literals;
-    auto& [wanted, found] = *static_cast<decltype(search)*>(state);
-    if (LoadedCode::in_object(*object, reinterpret_cast<uintptr_t>(wanted->code.data())).code.empty())
-      return 0;
-    for (const ElfW(Phdr) & segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
-      const std::string_view notes(reinterpret_cast<const char*>(object->dlpi_addr + segment.p_vaddr),
-                                   segment.p_memsz);
-      if (segment.p_type == PT_NOTE && !std::ranges::search(notes, "\3\0\0\0GNU\0"sv).empty()) found = notes;
-    }
-    return 1;
-  };
-  for_each_object(look_in_object, &search);
-  return search.second;
+  using namespace std::string_view_literals;
+  return code.notes_with("\3\0\0\0GNU\0"sv);
 }
 
 struct Objects {
