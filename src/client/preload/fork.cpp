@@ -81,11 +81,22 @@ bool has_ended(long child) {
          status.si_pid != 0;
 }
 
+bool is_stopped(long child) {
+  siginfo_t status{};
+  sys(SYS_waitid, P_PID, child, &status, WSTOPPED | WNOHANG | WNOWAIT | __WALL, nullptr);
+  return status.si_pid != 0;
+}
+
 // Returns whether the child needs another snapshot.
+//
+// If the job was stopped and continued while clone waited for the daemon, Linux has given the child only the
+// first signal. A stop that is still meant would have reached the parent by its second look.
 bool await_attempt(HostLink& host, long child, const Birth& birth) {
-  while (birth.state == Birth::under_way) {
+  for (int looks_stopped = 0; birth.state == Birth::under_way;) {
     if (sleep_while(birth.state, Birth::under_way, &kPatience)) continue;
     if (has_ended(child)) return false;
+    looks_stopped = is_stopped(child) ? looks_stopped + 1 : 0;
+    if (looks_stopped > 1) sys(SYS_kill, child, SIGCONT);
     host.mutex.admit_unhandled_signals();
   }
   return birth.state == Birth::needs_snapshot;
@@ -113,7 +124,7 @@ void await_adoption(HostLink& host, long child, Birth& birth) {
   }
 }
 
-// What would doom a child, as far as the parent can know. No other error proves that the socket is hidden.
+// What would doom a child, as far as the parent can know.
 std::optional<Message> why_not_fork(const char* socket, StripeSet stripes) {
   const rlim_t needed = 5 + std::popcount(stripes);  // By its evictor.
   if (rlimit files{}; sys(SYS_prlimit64, 0, RLIMIT_NOFILE, nullptr, &files) == 0 && files.rlim_cur < needed) {
@@ -121,10 +132,7 @@ std::optional<Message> why_not_fork(const char* socket, StripeSet stripes) {
     std::to_chars(digits.begin(), digits.end() - 1, needed);
     return Message({"a child needs ", digits.data(), " descriptors, and RLIMIT_NOFILE allows fewer"});
   }
-  struct stat unused{};
-  const long result = sys(SYS_newfstatat, AT_FDCWD, socket, &unused, 0);
-  if (result != -ENOENT && result != -ENOTDIR && result != -EACCES) return std::nullopt;
-  return Message({"cannot reach the host daemon at ", socket, ": ", cause_of(result)});
+  return why_socket_is_hidden(socket);
 }
 
 // Makes dirty whatever this thread, or the kernel for it, may touch under the hold or in an unserved child.
@@ -219,11 +227,7 @@ long fork_with_snapshot(Attachment& attachment, const Arguments& arguments, chan
   auto work = [&] {
     child = fork_once(attachment, arguments, begin, *new (reinterpret_cast<void*>(shared)) Birth);
   };
-  if (attachment.arena.holds(reinterpret_cast<uintptr_t>(__builtin_frame_address(0)))) {
-    run_on_stack(local_stack.end(), work);
-  } else {
-    work();
-  }
+  run_on_stack(local_stack.end(), work);  // The caller's may be far, or small.
   if (child != 0) ++edges;
   sys(SYS_munmap, shared, sizeof(Birth));
   return child;
@@ -243,6 +247,14 @@ bool await_repairs(Attachment& attachment) {
 }
 
 }  // namespace
+
+std::optional<Message> why_socket_is_hidden(const char* socket) {
+  struct stat unused{};
+  const long result = sys(SYS_newfstatat, AT_FDCWD, socket, &unused, 0);
+  if (result != -ENOENT && result != -ENOTDIR && result != -EACCES)
+    return std::nullopt;  // No other error proves it.
+  return Message({"cannot reach the host daemon at ", socket, ": ", cause_of(result)});
+}
 
 int fork_through_libc(Attachment& attachment, int (*libcs_fork)()) {
   constexpr int kMostRepeats = 8;

@@ -25,6 +25,9 @@
 
 namespace farfence::client {
 
+// Nothing unless the daemon's socket is out of this process's sight.
+std::optional<Message> why_socket_is_hidden(const char* socket);
+
 // Calls libc's own fork. By the time of the system call, libc and the program's allocator
 // have taken every lock of malloc. So step 0 comes first, and again if that call finds that a donor has
 // failed.
