@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <sstream>
 
+#include "client/evictor/later_calls.h"
 #include "client/os/site_list.h"
 #include "client/preload/diverted_calls.h"
 #include "client/preload/environment.h"
@@ -50,6 +51,7 @@ Result<> enter_run(const fs::path& socket_path, const channel::RunSpec& spec) {
   FARFENCE_TRY(library);
   Invitation invitation{.hello = {.purpose = channel::Purpose::open_run}};
   MaybeFailure failure = check_no_ring_is_open();
+  if (!failure && spec.heap == channel::Heap::far) failure = try_later_calls();
   if (!failure) failure = invitation.make(socket_path.c_str(), spec);
   const bool has_terms = !spec.name.view().empty();
   if (!failure && has_terms) failure = DaemonSocket().greet(invitation, {});

@@ -4,6 +4,7 @@
 
 #include <cstring>
 #include <mutex>
+#include <utility>
 
 #include "client/evictor/held/kernel_held_pages.h"
 #include "client/os/libc_names.h"
@@ -78,6 +79,15 @@ bool EarlyMemory::would_be_outgrown_by(const SystemCall& call) const {
   return maps_what_could_be_far(call) && (call.arguments[1] > left || unused_entry() == plain_.size());
 }
 
+bool EarlyMemory::is_concerned_with(const SystemCall& call) const {
+  return call.number == SYS_brk || maps_what_could_be_far(call) || is_changed_by(call);
+}
+
+bool EarlyMemory::is_continued_by(const SystemCall& call) const {
+  const auto [hint, bytes, protection, flags, fd, offset] = call.arguments;
+  return hint <= highest_ && hint + bytes >= lowest_;
+}
+
 std::optional<long> EarlyMemory::serve(const SystemCall& call) {
   const auto [address, bytes, third, fourth, fifth, sixth] = call.arguments;
   if (call.number == SYS_brk) return move_break(address);
@@ -102,6 +112,10 @@ long EarlyMemory::map(const Arguments& arguments) {
   const long address = own_system_call(SYS_mmap, arguments);
   if (address < 0) return address;
   mapped_bytes_ += in_whole_pages(arguments[1]);
+  if (std::cmp_not_equal(address, arguments[0])) {
+    lowest_ = std::min<uintptr_t>(lowest_, address);
+    highest_ = std::max(highest_, address + in_whole_pages(arguments[1]));
+  }
   if (arguments[2] == kReadWrite && (arguments[3] & MAP_LOCKED) == 0)
     remember({static_cast<uintptr_t>(address), arguments[1]});
   return address;

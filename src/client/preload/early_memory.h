@@ -21,10 +21,14 @@ class EarlyMemory {
   [[nodiscard]] size_t break_bytes() const { return break_bytes_; }
 
   [[nodiscard]] bool would_be_outgrown_by(const SystemCall& call) const;
+  [[nodiscard]] bool is_concerned_with(const SystemCall& call) const;
   // Returns nothing unless the call gets more such memory.
   std::optional<long> serve(const SystemCall& call);
 
   // ---- Afterwards, on any thread.
+
+  // Whether a hint may be the work of an allocator that continues its heap from an early mapping.
+  [[nodiscard]] bool is_continued_by(const SystemCall& call) const;
 
   // For every call. An early mapping that mremap enlarges becomes a far one, unless the kernel holds one of
   // its pages: that is EBUSY, as for far memory. Returns nothing for any other.
@@ -60,6 +64,8 @@ class EarlyMemory {
   uintptr_t arena_address_ = 0;
   size_t break_bytes_ = 0;
   size_t mapped_bytes_ = 0;
+  uintptr_t lowest_ = UINTPTR_MAX;  // These two bound the mappings whose place the kernel chose.
+  uintptr_t highest_ = 0;
   std::array<PlainMapping, 32> plain_{};
 };
 

@@ -127,7 +127,7 @@ Prospect prospect_of(int directory, const char* path) {
     prospect = {local,
                 Message({path, " ignores the preload library while the real and effective ids differ"})};
     if (may_exec_reset_ids()) prospect.kind = refused;
-  } else if (const long result = sys(SYS_access, own_library, R_OK); result < 0 && prospect.kind == paged) {
+  } else if (const long result = loaders_error_for(own_library); result < 0 && prospect.kind == paged) {
     prospect = {refused, Message({path, " could not load ", own_library, ": ", cause_of(result)})};
   }
   return prospect;
@@ -135,8 +135,9 @@ Prospect prospect_of(int directory, const char* path) {
 
 // Another loader would stop at this library, or complain of it. A static program hands it on to its children.
 bool may_preload(int directory, const char* path) {
-  return examine_at(directory, path).kind != Prospect::Kind::refused &&
-         sys(SYS_access, own_library, R_OK) == 0;
+  const Prospect prospect = examine_at(directory, path);
+  return (prospect.kind != Prospect::Kind::refused || prospect.is_for_now) &&
+         loaders_error_for(own_library) == 0;
 }
 
 long refuse(const Message& reason) {

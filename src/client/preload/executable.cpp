@@ -53,13 +53,17 @@ Prospect unpaged(Prospect::Kind kind, const char* path, Words problem) {
   return prospect;
 }
 
-Prospect unexamined(const char* path, long error) {
-  return unpaged(Prospect::Kind::refused, path, {"cannot be examined (", cause_of(error), ")"});
-}
-
 // Whether exec would meet this error too. Others may come from a sandbox.
 bool is_about_the_path(long result) {
   return std::ranges::count(std::array{ENOENT, EACCES, ENOTDIR, ELOOP, ENAMETOOLONG}, -result) != 0;
+}
+
+bool will_last(long error) { return is_about_the_path(error) || error == -EPERM; }
+
+Prospect unexamined(const char* path, long error) {
+  Prospect prospect = unpaged(Prospect::Kind::refused, path, {"cannot be examined (", cause_of(error), ")"});
+  prospect.is_for_now = !will_last(error);
+  return prospect;
 }
 
 bool needs_a_library(const File& file, const Elf64_Phdr& dynamic) {
@@ -187,6 +191,13 @@ Prospect examine_program(const char* path) {
 }
 
 bool do_ids_differ() { return sys(SYS_getuid) != sys(SYS_geteuid) || sys(SYS_getgid) != sys(SYS_getegid); }
+
+// Only `access` leaves out the capabilities that exec will drop, and only opening meets Landlock's rules.
+long loaders_error_for(const char* library) {
+  if (const long result = sys(SYS_access, library, R_OK); result < 0) return result;
+  const long error = File(library).error();
+  return will_last(error) ? error : 0;
+}
 
 bool is_script(const char* path) { return File(path).read<std::array<char, 2>>(0) == std::array{'#', '!'}; }
 

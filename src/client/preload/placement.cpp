@@ -55,7 +55,9 @@ std::optional<long> reserve_past_arena(Attachment& attachment, size_t bytes, int
 }
 
 // Returns nothing if the usual rule holds.
-std::optional<long> place_specially(Attachment& attachment, const Arguments& arguments) {
+std::optional<long> place_specially(Attachment& attachment, const SystemCall& call,
+                                    const EarlyMemory& early) {
+  const Arguments& arguments = call.arguments;
   const uintptr_t address = arguments[0];
   const size_t bytes = arguments[1];
   const auto protection = static_cast<int>(arguments[2]);
@@ -64,7 +66,7 @@ std::optional<long> place_specially(Attachment& attachment, const Arguments& arg
   if ((flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0 ||
       !attachment.calls.would_place_far(protection, flags))
     return std::nullopt;
-  if (is_for_code_nearby(address, bytes))
+  if (is_for_code_nearby(address, bytes) && !early.is_continued_by(call))
     return SpareMappings::call_beside(attachment.host.mutex, SYS_mmap, arguments);
   if (bytes > kVastBytes && (protection == PROT_NONE || (protection == kReadWrite &&
                                                          attachment.host.evictor.channel().commits_on_touch)))
@@ -97,8 +99,8 @@ void divide_arena(Attachment& attachment) {
   attachment.arena.map({ProgramBreak::kFirstPage - 1, 1}, PROT_NONE);
 }
 
-std::optional<long> place_mapping(Attachment& attachment, SystemCall& call) {
-  std::optional<long> result = place_specially(attachment, call.arguments);
+std::optional<long> place_mapping(Attachment& attachment, SystemCall& call, const EarlyMemory& early) {
+  std::optional<long> result = place_specially(attachment, call, early);
   if (!result) result = handle_system_call(attachment, call);
   const auto [address, bytes, protection, flags, fd, offset] = call.arguments;
   if (result >= 0)

@@ -8,6 +8,7 @@
 
 #include "client/attachment.h"
 #include "client/os/libc_detours.h"
+#include "client/preload/early_memory.h"
 
 namespace farfence::client {
 
@@ -16,7 +17,7 @@ namespace farfence::client {
 void divide_arena(Attachment& attachment);
 
 // mmap. Says so, once, if much private memory has had to stay local.
-std::optional<long> place_mapping(Attachment& attachment, SystemCall& call);
+std::optional<long> place_mapping(Attachment& attachment, SystemCall& call, const EarlyMemory& early);
 
 // For rt_sigaction. Go without cgo sets its handlers by inline calls, and maps its heap by them too, unseen.
 void notice_go_without_cgo(const SystemCall& call);

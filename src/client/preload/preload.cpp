@@ -40,6 +40,8 @@ constinit ProgramBreak program_break;
 constinit ZeroedPurges zeroed_purges;
 constinit std::add_pointer_t<int(size_t)> libcs_malloc_trim = nullptr;
 constinit std::add_pointer_t<int()> libcs_fork = nullptr;
+constinit std::add_pointer_t<int(pthread_t*, const pthread_attr_t*, void* (*)(void*), void*)>
+    libcs_pthread_create = nullptr;
 
 bool grows_thread_heap(const Arena& arena, const SystemCall& call) {
   const uintptr_t last_byte = call.arguments[0] + call.arguments[1] - 1;
@@ -59,12 +61,18 @@ void attach_now() {
   run_on_stack(stack.end(), work);
 }
 
-// A child of vfork could attach only its parent's memory, and is about to exec.
+bool ends_being_small(const SystemCall& call) {
+  return must_attach_before(call) ||
+         (is_from_loader(call) ? may_make_unseen_calls(call) : early_memory.would_be_outgrown_by(call));
+}
+
+// A child of vfork could attach only its parent's memory, and is about to exec. What it loads stays in the
+// parent.
 void attach_if_needed_for(const SystemCall& call) {
-  if (is_small &&
-      (must_attach_before(call) || (!is_from_loader(call) && early_memory.would_be_outgrown_by(call))) &&
-      own_attachment->is_own_process())
-    attach_now();
+  static constinit bool is_overdue = false;
+  if (!is_small || !(is_overdue || ends_being_small(call))) return;
+  if (own_attachment->is_own_process()) return attach_now();
+  is_overdue |= is_from_loader(call);
 }
 
 // Far memory lacks these features. A program asks once whether it has one, and counts on the answer. So each
@@ -81,28 +89,26 @@ std::optional<long> refuse_missing_feature(const SystemCall& call) {
   return std::nullopt;
 }
 
-std::optional<long> serve_while_small(Attachment& attachment, SystemCall& call) {
-  if (is_from_loader(call)) {
-    const long address = own_system_call(call.number, call.arguments);
-    if (address < 0 || !may_make_unseen_calls(call)) return address;
-    attach_now();
-    return admit_new_code(call) ? address : -EPERM;
-  }
-  const std::optional<long> result = early_memory.serve(call);
-  return result ? result : handle_system_call(attachment, call);
+// No handler may attach the process halfway through, but one may have done so just before.
+std::optional<long> serve_early_memory(const SystemCall& call) {
+  if (is_from_loader(call) || !early_memory.is_concerned_with(call)) return std::nullopt;
+  const uint64_t mask = change_signal_mask(SIG_BLOCK, ~uint64_t{0});
+  const std::optional<long> result = is_small ? early_memory.serve(call) : std::nullopt;
+  change_signal_mask(SIG_SETMASK, mask);
+  return result;
 }
 
 std::optional<long> serve(Attachment& attachment, SystemCall& call) {
   if (const auto refusal = is_small || heap_is_far ? refuse_missing_feature(call) : std::nullopt)
     return refusal;
   attach_if_needed_for(call);
-  if (is_small) return serve_while_small(attachment, call);
-  if (!admit_new_code(call)) return -EPERM;
+  if (const std::optional<long> result = is_small ? serve_early_memory(call) : std::nullopt) return result;
+  if (!is_small && !admit_new_code(call)) return -EPERM;
   if (is_from_loader(call)) return std::nullopt;
   if (!heap_is_far) return handle_system_call(attachment, call);
 
   if (const std::optional<long> moved = early_memory.follow(attachment, call)) return moved;
-  if (call.number == SYS_mmap) return place_mapping(attachment, call);
+  if (call.number == SYS_mmap) return place_mapping(attachment, call, early_memory);
   if (call.number == SYS_brk) {
     const std::lock_guard lock(attachment.host.mutex);
     return program_break.move(attachment, call.arguments[0]);
@@ -139,13 +145,19 @@ void ensure_filter() {
   if (failure) give_up(failure->reason.view());
 }
 
-// The daemon answered when the run began, so if it is away now it is being restarted.
+// The daemon answered when the run began, so if it is away now it is being restarted. Its socket stays
+// meanwhile, except for a moment.
 void attach_patiently(Attachment& attachment) {
   constexpr int kSilentAttempts = 30;
-  for (int attempt = 0;; ++attempt) {
+  constexpr int kAttemptsWithoutSocket = 50;
+  for (int attempt = 0, without_socket = 0;; ++attempt) {
     const MaybeFailure failure = join(attachment, runs_invitation);
     if (!failure) return;
     if (failure->error != FARFENCE_ERROR_UNREACHABLE) give_up(failure->reason.view());
+    const std::optional<Message> hidden = why_socket_is_hidden(runs_invitation.socket.sun_path);
+    without_socket = hidden ? without_socket + 1 : 0;
+    if (hidden && without_socket == kAttemptsWithoutSocket)
+      give_up(Message({hidden->view(), " (does a sandbox hide it?)"}).view());
     if (attempt == kSilentAttempts) complain({failure->reason.view(), "; waiting for it"});
     sys(SYS_nanosleep, &kPatience, nullptr);
     farfence_process_6.attaching.admit_unhandled_signals();
@@ -178,8 +190,7 @@ void make_heap_far(Attachment& attachment) {
 void start_heap(bool misses_functions) {
   early_memory.choose_place();
   is_small = true;
-  if (runs_invitation.hello.spec.attaches_late == 0 || misses_functions || may_make_unseen_calls())
-    attach_now();
+  if (runs_invitation.hello.spec.attaches_late == 0 || misses_functions || !may_start_small()) attach_now();
   libcs_own<int(uintptr_t)>("brk")(early_memory.bottom_of_break());  // libc remembers the break.
   tune_malloc();
 }
@@ -221,11 +232,20 @@ int own_malloc_trim(size_t pad) { return libcs_malloc_trim(heap_is_far ? std::ma
 
 int own_fork() { return fork_through_libc(*own_attachment, libcs_fork); }
 
+// By the time of its system call libc has blocked every signal, so none could end a wait for the daemon.
+int own_pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*work)(void*),
+                       void* argument) {
+  attach_if_needed_for({.number = SYS_clone, .arguments = {CLONE_VM | CLONE_THREAD}});
+  return libcs_pthread_create(thread, attributes, work, argument);
+}
+
 MaybeFailure replace_functions(bool& missed_any) {
-  const auto replacements = std::to_array<Replacement>({{"syscall", own_syscall},
-                                                        {"msync", own_msync},
-                                                        {"malloc_trim", own_malloc_trim, &libcs_malloc_trim},
-                                                        {"fork", own_fork, &libcs_fork}});
+  const auto replacements =
+      std::to_array<Replacement>({{"syscall", own_syscall},
+                                  {"msync", own_msync},
+                                  {"malloc_trim", own_malloc_trim, &libcs_malloc_trim},
+                                  {"pthread_create", own_pthread_create, &libcs_pthread_create},
+                                  {"fork", own_fork, &libcs_fork}});
   if (auto failure = replace_in_libc(replacements, missed_any)) return failure;
   return replace_identity_functions(attach_if_needed_for, missed_any);
 }

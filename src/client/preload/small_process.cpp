@@ -4,6 +4,7 @@
 #include <linux/seccomp.h>
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/single_threaded.h>
 #include <sys/stat.h>
 
 #include "base/linux.h"
@@ -11,6 +12,7 @@
 #include "client/os/byte_pairs.h"
 #include "client/os/libc_names.h"
 #include "client/os/pages.h"
+#include "client/traps/call_filter.h"
 
 namespace farfence::client {
 namespace {
@@ -68,7 +70,10 @@ bool names_other_user(std::span<const uint64_t> ids) {
 
 }  // namespace
 
-bool may_make_unseen_calls() {
+// A library that has started before this one may have made a thread. An ancestor's filter of libfarfence
+// would refuse calls on the break.
+bool may_start_small() {
+  if (__libc_single_threaded == 0 || (has_library_filter() && !has_run_filter())) return false;
   const auto search = [](dl_phdr_info* object, size_t, void*) {
     for (const ElfW(Phdr) & segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
       if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0) continue;
@@ -78,7 +83,7 @@ bool may_make_unseen_calls() {
     }
     return 0;
   };
-  return for_each_object(search, nullptr) != 0;
+  return for_each_object(search, nullptr) == 0;
 }
 
 // The loader has yet to map the later segments, so this looks at the file.

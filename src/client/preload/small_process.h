@@ -7,9 +7,9 @@
 
 namespace farfence::client {
 
-// At the start of a program: whether any of its code but libc's may make a system call.
-bool may_make_unseen_calls();
-// The same for the code that the loader maps, if any. For each mmap of the loader's.
+// At the start of a program. None may if any of its code but libc's may make a system call.
+bool may_start_small();
+// Whether the code that the loader maps, if any, may make one. For each mmap of the loader's.
 bool may_make_unseen_calls(const SystemCall& call);
 
 // Threads, rings, new code and sandboxes need the filter first, or would keep it or the daemon out.

@@ -175,6 +175,42 @@ TEST_F(Small, AttachesInAHandlerWithEverySignalBlocked) {
   expect_far(memory);
 }
 
+TEST_F(Small, AttachesInAHandlerWhileTheBreakMoves) {
+  static volatile sig_atomic_t has_run = 0;
+  std::ignore = signal(SIGALRM, [](int) { has_run = map(16 * kMiB).empty() ? 0 : 1; });
+  for (int round = 0; round < 12; ++round) {
+    const pid_t child = fork();
+    if (child == 0) {
+      ualarm(1000, 0);
+      for (int later = 0; later < 3; later += has_run) {
+        *(static_cast<volatile char*>(sbrk(4 * kPage)) + (2 * kPage)) = 1;
+        sbrk(-4 * static_cast<intptr_t>(kPage));
+      }
+      _exit(0);
+    }
+    EXPECT_EQ(status_of(child), 0);
+  }
+  map(kLarge);
+}
+
+TEST_F(Small, AHeapThatHintsAtTheEndOfItsLastChunkBecomesFar) {
+  Bytes chunk = map(kMiB / 8);
+  for (size_t total = 0; total < 16 * kMiB; total += chunk.size())
+    chunk = bytes_at(mmap(chunk.data() + chunk.size(), chunk.size(), kReadWrite, kAnonymous, -1, 0),
+                     chunk.size());
+  EXPECT_TRUE(is_far(chunk.data()));
+}
+
+TEST_F(Small, AttachesByItselfAfterAChildOfVforkHasLoadedALibrary) {
+  static std::array<std::byte, kMiB> stack;
+  const auto load = [](void*) -> int { _exit(dlopen("liburing.so.2", RTLD_NOW) != nullptr ? 0 : 1); };
+  alarm(30);
+  EXPECT_EQ(status_of(clone(load, stack.end(), CLONE_VM | CLONE_VFORK | SIGCHLD, nullptr)), 0);
+  map(kPage);
+  EXPECT_TRUE(is_attached());
+  expect_far(map(kLarge));
+}
+
 TEST_F(Small, AttachesBeforeAThread) {
   std::thread([] { EXPECT_TRUE(is_attached()); }).join();
 }

@@ -60,7 +60,7 @@ def test_only_the_host_needs_the_device_and_nothing_needs_the_call(machine, dire
 
 def test_a_program_that_may_not_look_for_held_pages_is_refused_at_once(cluster):
     """Whatever the machine has now, it may come to hold some."""
-    for command in [BUILD / "examples/squares"], [*cluster.prefix(attach="at-once"), "true"]:
+    for command in [BUILD / "examples/squares"], [*cluster.prefix(), "true"]:
         result = execute([*faking(MBIND, error=errno.EPERM), *command], check=False, env=cluster.env())
         assert result.returncode != 0 and "mbind is forbidden" in result.stderr
 

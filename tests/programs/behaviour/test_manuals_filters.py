@@ -68,11 +68,11 @@ def test_dirty_read_only_pages_leave(cluster, kind):
 
 def test_a_filter_that_would_kill_later_kills_at_the_start(cluster):
     for call in MBIND, PROCESS_MADVISE, POLL, LSEEK, SCHED_YIELD, NANOSLEEP:
-        argv = ["prlimit", "--core=0", *cluster.prefix(attach="at-once"), *faking(call, error=KILL), "echo", "started"]
+        argv = ["prlimit", "--core=0", *faking(call, error=KILL), *cluster.prefix(), "echo", "started"]
         result = execute(argv, check=False)
         assert (result.returncode, result.stdout) == (-signal.SIGSYS, ""), call
 
 
 def test_one_that_fails_a_needed_call_has_it_named(cluster):
-    result = execute([*faking(NANOSLEEP, error=errno.EPERM), *cluster.prefix(attach="at-once"), "true"], check=False)
+    result = execute([*faking(NANOSLEEP, error=errno.EPERM), *cluster.prefix(), "true"], check=False)
     assert result.returncode != 0 and "nanosleep is forbidden" in result.stderr

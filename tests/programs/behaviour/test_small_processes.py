@@ -3,6 +3,8 @@
 import json
 import os
 import shutil
+import signal
+import subprocess
 import sys
 import tempfile
 
@@ -10,6 +12,7 @@ import pytest
 
 from local_cluster import BUILD, Cluster, MiB, execute, wait_until
 from test_cases import QUOTA, assert_passed, list_cases, run_cases
+from test_loaded_code import compile_c
 from test_static_children import static_program
 
 EARLY = BUILD / "tests/programs/early_behaviour"
@@ -100,3 +103,71 @@ def test_an_ordinary_users_script_has_no_filter_but_its_large_program_has(cluste
         invitation = cluster.run(["printenv", "FARFENCE_RUN"], limit="8M").stdout.strip()
         result = execute(script, user="nobody", env={"LD_PRELOAD": library, "FARFENCE_RUN": invitation})
     assert result.stdout == execute(show.split()).stdout + "NoNewPrivs:\t1\nSeccomp:\t2\n"
+
+
+def test_sigterm_ends_a_first_threads_wait_for_the_daemon(make_cluster):
+    cluster = make_cluster()
+    script = "import threading; print(flush=True); input(); threading.Thread().start()"
+    program = cluster.spawn([*cluster.prefix(), "/usr/bin/python3", "-Sc", script], stderr=subprocess.STDOUT)
+    program.stdout.readline()
+    cluster.kill("host0")
+    print(file=program.stdin, flush=True)
+    assert "waiting for it" in program.stdout.readline()
+    program.terminate()
+    assert program.wait(30) == -signal.SIGTERM
+
+
+@needs_root
+def test_it_does_not_wait_for_a_socket_that_a_sandbox_hides(cluster):
+    sandbox = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none "$0" && exec "$@"', cluster.socket().parent]
+    result = cluster.run([*sandbox, sys.executable, "-c", LARGE], check=False, timeout=40)
+    assert result.returncode == 126 and "does a sandbox hide it" in result.stderr
+
+
+def test_what_it_starts_without_a_free_descriptor_stays_in_the_run(cluster):
+    script = """import os, resource
+resource.setrlimit(resource.RLIMIT_NOFILE, (16, 16))
+while os.open("/dev/null", os.O_RDONLY) < 15: pass
+os.execv("/bin/cat", ["cat", "/proc/self/maps"])"""
+    assert "libfarfence-preload" in cluster.run(["/usr/bin/python3", "-Sc", script]).stdout
+
+
+def test_an_exec_is_refused_where_landlock_hides_the_library(cluster):
+    script = """import ctypes, os, struct
+libc, reading = ctypes.CDLL(None), 4
+rules = libc.syscall(444, struct.pack("Q", reading), 8, 0)
+if rules < 0: raise SystemExit("no Landlock")
+for folder in "/usr", "/etc":
+    libc.syscall(445, rules, 1, struct.pack("Qi", reading, os.open(folder, os.O_PATH)), 0)
+assert libc.prctl(38, 1, 0, 0, 0) == 0 and libc.syscall(446, rules, 0) == 0
+os.execv("/bin/sh", ["sh", "-c", "/bin/true; exit"])"""
+    result = cluster.run(["/usr/bin/python3", "-Sc", script], check=False)
+    if "no Landlock" in result.stderr:
+        pytest.skip("needs Landlock")
+    assert "refusing to run a program: /bin/sh could not load" in result.stderr
+
+
+def test_its_heap_is_its_own_below_a_user_of_the_library(cluster, tmp_path):
+    job = compile_c(tmp_path / "job", """
+        #include <malloc.h>
+        #include <sys/mman.h>
+        int main(void) { return madvise(valloc(4096), 4096, MADV_DONTNEED); }""")
+    driver = f"""import ctypes, subprocess, sys
+assert ctypes.CDLL("{BUILD}/lib/libfarfence.so").farfence_attach(None) == 0
+subprocess.run(sys.argv[1:], check=True)"""
+    execute([sys.executable, "-c", driver, *cluster.prefix(), job], env=cluster.env())
+
+
+def test_a_library_that_starts_first_may_fork_and_make_a_thread(cluster, tmp_path):
+    first = compile_c(tmp_path / "first.so", """
+        #include <pthread.h>
+        #include <sys/wait.h>
+        #include <unistd.h>
+        static void* rest(void* unused) { for (;;) pause(); }
+        __attribute__((constructor)) static void start(void) {
+          if (fork() == 0) _exit(0);
+          wait(0);
+          pthread_create(&(pthread_t){0}, 0, rest, 0);
+        }""", "-shared", "-fPIC", "-Wl,-z,initfirst")
+    script = f"LD_PRELOAD=$LD_PRELOAD:{first} grep Threads /proc/self/status"
+    assert cluster.run(["sh", "-c", script]).stdout == "Threads:\t3\n"
