@@ -4,6 +4,7 @@
 //   awkward_trap blocked   an inline call, after blocking every signal by an inline call
 //   awkward_trap fs        an inline call, after pointing %fs at data of its own, as Go without cgo does
 //   awkward_trap enabled   an inline call beside a signal stack that is enabled
+//   awkward_trap reused    an inline call, after reusing its signal stack without disabling it
 //   awkward_trap setuid    another thread's setuid, after reusing its signal stack without disabling it
 //   awkward_trap threads   starts threads until an ignored signal has interrupted another thread's call
 #include <asm/prctl.h>

@@ -44,8 +44,8 @@ void work_during_rounds(const std::function<void()>& work, const std::function<v
   while (rounds < kRounds) work();
 }
 
-int interruptions_beside(const std::function<void()>& work) {
-  signal(SIGHUP, SIG_IGN);
+int interruptions_beside(const std::function<void()>& work, int ignored = SIGHUP) {
+  signal(ignored, SIG_IGN);
   const int poller = epoll_create1(0);
   const int finished = eventfd(0, 0);
   epoll_event event{.events = EPOLLIN};
@@ -64,7 +64,7 @@ int interruptions_beside(const std::function<void()>& work) {
       [&] {
         do usleep(200);
         while (!threads_started);
-        for (const int number : {SIGCHLD, SIGURG, SIGWINCH, SIGHUP}) kill(getpid(), number);
+        for (const int number : {SIGCHLD, SIGURG, SIGWINCH, ignored}) kill(getpid(), number);
       });
   must(eventfd_write(finished, 1));
   waiter.join();
@@ -81,6 +81,10 @@ TEST(DiscardedSignal, InterruptsNobodyDuringAnInlineCall) {
 
 TEST(DiscardedSignal, InterruptsNobodyDuringAPageFault) {
   EXPECT_EQ(interruptions_beside(missing_pages()), 0);
+}
+
+TEST(RealTimeSignal, InterruptsNobodyIfItIsIgnored) {
+  EXPECT_EQ(interruptions_beside(map_and_unmap, SIGRTMIN), 0) << "an ignored signal interrupted a call";
 }
 
 TEST(OwnFilter, LeavesIgnoredSignalsHarmless) {

@@ -11,6 +11,7 @@ PROGRAM = BUILD / "tests/programs/awkward_trap"
 
 @pytest.mark.parametrize("setting", [
     "disabled", "enabled", "fs",
+    pytest.param("reused", marks=pytest.mark.known_bug("trap-writes-to-signal-stack", shows="its data has changed")),
     pytest.param("blocked", marks=pytest.mark.known_bug("inline-call-blocked", shows=f"gave -{signal.SIGSYS:d}"))])
 def test_an_inline_call_is_as_in_linux(cluster, setting):
     assert execute([PROGRAM, setting]).stdout == ""

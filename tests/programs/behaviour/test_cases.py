@@ -20,6 +20,8 @@ ALLOCATORS = ["libjemalloc.so.2", find_library("mimalloc") or "libmimalloc.so.2"
 WITH_PAGED_CHILDREN = "Exec|Spawning|Vfork|OwnListWhoseHeadIsFar"
 MAX_MAP_COUNT = int(Path("/proc/sys/vm/max_map_count").read_text())
 KNOWN_BUGS = {
+    "RealTimeSignal.InterruptsNobodyIfItIsIgnored": pytest.mark.known_bug(
+        "ignored-signal-under-own-filter", shows="an ignored signal interrupted a call", depends_on_timing=True),
     "FirstInlineHandler.WaitsForACallThatIsUnderWay": pytest.mark.known_bug(
         "inline-handler-runs-inside-a-call", shows="the handler ran inside a call", depends_on_timing=True),
     **dict.fromkeys(["RefusedMremap.AtTheLimitOnMappingsKeepsTheDestination",
