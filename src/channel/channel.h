@@ -225,6 +225,10 @@ struct RefusedWrite {
   FixedText<400> reason;
 };
 
+// Before the daemon poisons a lost page, it has the evictor guard the program's handler of SIGBUS.
+//   none -> ready, by the evictor as it starts;  ready -> wanted, by the daemon;  and back, by the evictor
+enum class Guard : uint32_t { none, ready, wanted };
+
 // By the daemon, for a successor that finds the address space and no record of it.
 struct Members {
   uint64_t evictor_inode = 0;  // Of its pidfd, so never reused. Zero until the process is served.
@@ -310,6 +314,7 @@ struct Channel {
   std::atomic<uint32_t> locked_pages;   // By the process, which calls `lock` whenever it raises this.
   std::atomic<bool> guarded_as_parent;  // By the daemon: `guarded` counts, though this may be no child.
   std::atomic<bool> commits_on_touch;   // By the daemon: new mappings are to be marked `on_touch`.
+  alignas(64) std::atomic<Guard> sigbus_guard;
   alignas(kPartBytes) std::array<Order, kOrders> orders;
   alignas(kPartBytes) Mailbox mailbox;
   alignas(kPartBytes) Drops drops;

@@ -19,6 +19,8 @@ class Assistants {
 
   // Before the thread is confined. It was itself made with these flags, so its filters allow them.
   void open(channel::Channel& channel, int doorbell, int clone_flags);
+  // The seccomp filters that they would have, unless /proc is hidden.
+  [[nodiscard]] std::optional<uint64_t> count_filters() const;
   // Once farfence has installed its last filter.
   void note_filters() { filters_ = count_filters(); }
   // One that the program has since put on all its threads might kill it for a further kind of call.
@@ -38,7 +40,6 @@ class Assistants {
  private:
   static constexpr uint32_t kMost = channel::kEvictors - 1;
 
-  [[nodiscard]] std::optional<uint64_t> count_filters() const;
   void start_one();
 
   // These run on any of the threads. The evictor's number is zero.

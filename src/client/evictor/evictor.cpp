@@ -11,6 +11,7 @@
 #include "client/evictor/kill_notice.h"
 #include "client/evictor/last_thread.h"
 #include "client/evictor/later_calls.h"
+#include "client/evictor/sigbus_guard.h"
 #include "client/os/kernel_files.h"
 #include "client/os/seccomp.h"
 #include "client/traps/call_filter.h"
@@ -22,10 +23,13 @@ namespace {
 constexpr uint64_t kSpinMicroseconds = 50;
 constexpr int kThread = CLONE_VM | CLONE_THREAD | CLONE_SIGHAND | CLONE_FILES | CLONE_CHILD_CLEARTID;
 
+constinit bool is_confined = false;
+
 // The thread follows the program's ids and capabilities, but sometimes late, and not its chroot or filters.
 // So as root it gives up every system call that it does not need.
 MaybeFailure confine_this_thread() {
-  if (sys(SYS_getuid) > 0 && sys(SYS_geteuid) > 0) return std::nullopt;
+  is_confined = sys(SYS_getuid) <= 0 || sys(SYS_geteuid) <= 0;
+  if (!is_confined) return std::nullopt;
   SeccompProgram filter(failing_with(EPERM));
   for (const int number : {SYS_futex, SYS_ioctl, SYS_write, SYS_madvise, SYS_process_madvise, SYS_sched_yield,
                            SYS_pread64, SYS_exit_group})
@@ -44,6 +48,7 @@ MaybeFailure confine_this_thread() {
   for (const int number : {SYS_pidfd_getfd, SYS_statx})
     filter.add(number, SECCOMP_RET_ALLOW, {});  // kill_notice.h
   filter.add(SYS_rt_tgsigqueueinfo, SECCOMP_RET_ALLOW, {equals(lower_half(0), sys(SYS_getpid))});
+  filter.add(SYS_rt_sigaction, SECCOMP_RET_ALLOW, {equals(lower_half(0), SIGBUS)});
   // For assistants.
   filter.add(SYS_clone, SECCOMP_RET_ALLOW, {equals(lower_half(0), kThread, ~CLONE_UNTRACED)});
   filter.add(SYS_mprotect, SECCOMP_RET_ALLOW, {equals(lower_half(2), kReadWrite)});
@@ -117,6 +122,7 @@ int Evictor::run() {
   sys(SYS_prctl, PR_SET_NAME, "farfence-evict");
   failure_ = join_daemon();
   if (!failure_) {
+    channel_->sigbus_guard = channel::Guard::ready;
     publish(phase_, serving);
     serve();
   }
@@ -194,11 +200,17 @@ void Evictor::do_errand() {
   publish(phase_, serving);
 }
 
+std::optional<long> Evictor::pidfd_to_borrow_by() const {
+  if (assistants_.count_filters() != count_own_filters() + (is_confined ? 1 : 0)) return std::nullopt;
+  return remover_.own_pidfd();
+}
+
 void Evictor::serve() {
   channel::Channel& channel = *channel_;
   assistants_.note_filters();
   uint32_t announced = channel.mailbox.answered;
   LastThreadWatch watch;
+  bool has_lost_pages = false;
   for (IdleSpinner spinner;;) {
     const uint32_t bell = channel.evictor_bell;
     if (const uint32_t asked = channel.mailbox.asked; asked != announced) {
@@ -207,10 +219,14 @@ void Evictor::serve() {
     }
     const bool worked = assistants_.carry_out_order();
     if (phase_ == on_errand) do_errand();
+    const bool is_guard_wanted = channel.sigbus_guard == channel::Guard::wanted;
+    has_lost_pages |= is_guard_wanted;
+    if (has_lost_pages) guard_sigbus_handler();  // Poison lasts, and the program may set another handler.
+    if (is_guard_wanted) channel.sigbus_guard = channel::Guard::ready;
     if (channel.refused_write.untold)
-      fail_write(channel.refused_write, ready_.arena_address, remover_.own_pidfd());
+      fail_write(channel.refused_write, ready_.arena_address, pidfd_to_borrow_by());
     if (channel.kill_notice.untold) {
-      tell_of_kill(channel.kill_notice, remover_.own_pidfd());
+      tell_of_kill(channel.kill_notice, pidfd_to_borrow_by());
       ring_doorbell(ready_.doorbell);
     }
     if (const std::optional<Identity> changed = follower_.look(assistants_.thread_ids())) {

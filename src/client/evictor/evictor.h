@@ -93,6 +93,7 @@ class Evictor {
   MaybeFailure join_daemon();
   MaybeFailure map_channel();
   void do_errand();
+  [[nodiscard]] std::optional<long> pidfd_to_borrow_by() const;
   [[noreturn]] void serve();
 
   channel::Channel* channel_ = nullptr;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "client/evictor/sigbus_guard.h"
 #include "client/traps/discarded_signals.h"
 #include "client/traps/thread_variable.h"
 
@@ -40,6 +41,7 @@ uintptr_t stand_in_at(size_t index);
                                                       (kSigsysBit | signal_bit(signal))) != 0;
   const bool was_blocked = seems_blocked();
   if (called_by_kernel && masks_sigsys(index)) seems_blocked() = true;
+  const SigbusGuard guard(signal, details, called_by_kernel ? static_cast<ucontext_t*>(context) : nullptr);
   run_programs_handler(handlers[index], signal, info, context, may_block_sigsys);
   if (seems_blocked() != was_blocked) seems_blocked() = was_blocked;
 }
@@ -62,6 +64,7 @@ size_t place_of(uintptr_t stand_in) {
 
 SignalAction as_for_kernel(SignalAction action) {
   if (action.handler <= SignalAction::kIgnore) return action;
+  note_guarded_handlers(is_stand_in);
   const size_t kind = ((action.mask & kSigsysBit) != 0 ? kMasksSigsys : 0) |
                       ((action.flags & SA_SIGINFO) == 0 ? kWantsNoInfo : 0);
   for (size_t index = kind; index < kMostHandlers; index += kKindsOfPlace) {

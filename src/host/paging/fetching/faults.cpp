@@ -261,7 +261,10 @@ bool Faults::serve_mapped(const Fault& fault, PageState state, Instant now) {
 bool Faults::serve_absent(const Fault& fault, Instant now) {
   const Page page = fault.page;
   const wire::Version version = context_.table.version(page);
-  if (version == kLostVersion) context_.table.confirm_loss(page);
+  if (version == kLostVersion) {
+    if (!has_guarded_handler(now)) return false;
+    context_.table.confirm_loss(page);
+  }
   if (!context_.in_use(page) || version == kLostVersion) {
     refuse(page);
     return true;
@@ -309,6 +312,22 @@ Stop Faults::install(Page page, const std::byte* contents, bool writable) {
   const Stop stop = context_.space.install({page, 1}, contents, writable).stop;
   if (stop != Stop::none) context_.space.wake({page, 1});
   return stop;
+}
+
+// Asks the evictor, if it has to. One answer serves a sweep over lost pages for a while.
+bool Faults::has_guarded_handler(Instant now) {
+  constexpr Duration kLifeOfAnswer = 50ms;
+  std::atomic<channel::Guard>& guard = context_.channel.sigbus_guard;
+  if (guard == channel::Guard::none || now < guarded_until_) return true;
+  if (guard == channel::Guard::wanted) return false;
+  if (std::exchange(guard_asked_for_, false)) {
+    guarded_until_ = now + kLifeOfAnswer;
+    return true;
+  }
+  guard_asked_for_ = true;
+  guard = channel::Guard::wanted;
+  context_.surroundings.ring_evictor();
+  return false;
 }
 
 void Faults::refuse(Page page) {

@@ -71,6 +71,7 @@ class Faults {
   [[nodiscard]] bool leave_to_process(const Fault& fault) const;
   [[nodiscard]] bool writes_must_wait() const;
   AddressSpace::Stop install(Page page, const std::byte* contents, bool writable);
+  bool has_guarded_handler(Instant now);
   void refuse(Page page);
   void judge_pins(Instant now);
   void consult_policy(const Fault& fault, Absence absence, Instant now);
@@ -90,6 +91,8 @@ class Faults {
   Backoff backoff_{2ms};             // For those that wait.
   bool starved_ = false;
   Instant starved_since_ = kNever;
+  bool guard_asked_for_ = false;
+  Instant guarded_until_;
   RunningClock running_{250ms};
   Instant hopeless_since_ = kNever;  // By that clock.
 

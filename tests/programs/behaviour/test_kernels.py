@@ -1,0 +1,87 @@
+"""Eviction on the kernels, and with the settings, under which a page is not where the kernel says."""
+
+import os
+import sys
+from pathlib import Path
+
+import pytest
+
+from local_cluster import BUILD, execute
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+
+@pytest.fixture
+def small_cluster(make_cluster):
+    return make_cluster(donors=2, donor_size="128M", cache="32M", latency="0", link="0")
+
+
+@pytest.mark.guest("6.18")
+def test_no_page_of_an_uncounted_batch_is_lost(small_cluster):
+    assert small_cluster.run([BUILD / "tests/programs/migrated_writer", 15], limit="2M").stdout == "ok\n"
+
+
+# Two reads wait for the server, and one buffer is then read-only, so that it leaves by a copy. A range that has
+# been protected briefly before is not written back at once.
+READER = """import ctypes, mmap, os, sys, threading, time
+SIZE = 2**14
+file, pagemap = os.open(sys.argv[1], os.O_DIRECT), os.open("/proc/self/pagemap", os.O_RDONLY)
+buffers = [mmap.mmap(-1, SIZE, mmap.MAP_PRIVATE) for _ in range(2)]
+starts = [ctypes.addressof(ctypes.c_char.from_buffer(buffer)) for buffer in buffers]
+def protect(protection):
+    assert ctypes.CDLL(None).mprotect(ctypes.c_void_p(starts[1]), SIZE, protection) == 0
+for _ in range(3):
+    buffers[1][:] = b"-" * SIZE
+    protect(mmap.PROT_READ)
+    protect(mmap.PROT_READ | mmap.PROT_WRITE)
+input("opened\\n")
+readers = [threading.Thread(target=os.preadv, args=(file, [buffer], 0)) for buffer in buffers]
+for reader in readers:
+    reader.start()
+    while "nfs_file_direct_read" not in open(f"/proc/{reader.native_id}/stack").readline():
+        time.sleep(0.01)
+protect(mmap.PROT_READ)
+while not all(os.pread(pagemap, 8, start >> 9)[7] & 0x40 for start in starts):
+    input("reclaim\\n")
+other = mmap.mmap(-1, 2**24, mmap.MAP_PRIVATE)
+for page in range(2 * 2**12):
+    other[page * 1237 * 4096 % len(other)] = 1
+print("swept", flush=True)
+for reader in readers:
+    reader.join()
+print([buffer[:].count(b"n") == SIZE for buffer in buffers])
+"""
+SERVER = "10.9.0.1"
+# The kernel's caches are filled by hand, in place of mountd.
+MOUNT = f"""
+ip address add {SERVER} dev lo
+mount -t tmpfs export /srv
+head -c 1M /dev/zero | tr '\\0' n > /srv/file
+mount -t nfsd nfsd /proc/fs/nfsd
+cd /proc/fs/nfsd
+echo 10 > nfsv4gracetime; echo -3 > versions; echo tcp 2049 > portlist; echo 2 > threads
+cd /proc/net/rpc
+echo nfsd {SERVER} 2000000000 reader > auth.unix.ip/channel
+echo reader /srv 2000000000 9218 0 0 0 > nfsd.export/channel
+printf '%s\\n' 'reader 1 \\x00000000 2000000000 /srv' > nfsd.fh/channel
+mount -i -t nfs4 -o vers=4.1,addr={SERVER},clientaddr={SERVER} {SERVER}:/ /mnt
+"""
+
+
+@pytest.mark.guest("6.12", modules=["nfsd", "nfsv4"])
+def test_direct_reads_from_nfs_arrive_in_pages_that_were_on_their_way_to_swap(small_cluster):
+    execute(["sh", "-ec", "mkswap /dev/vda; swapon /dev/vda" + MOUNT])
+    group = Path("/sys/fs/cgroup/reader")
+    group.mkdir()
+    (group.parent / "cgroup.subtree_control").write_text("+memory")
+    reader = small_cluster.spawn(["sh", "-c", f'echo $$ > {group}/cgroup.procs; exec "$@"', "sh",
+                                  *small_cluster.prefix(limit="8M"), sys.executable, "-c", READER, "/mnt/file"])
+    assert reader.stdout.readline() == "opened\n"
+    execute(["ip", "address", "delete", f"{SERVER}/32", "dev", "lo"])
+    print(file=reader.stdin, flush=True)
+    while (line := reader.stdout.readline()) == "reclaim\n":
+        execute(["sh", "-c", f"echo 64M > {group}/memory.reclaim"], check=False)  # It has less than that.
+        print(file=reader.stdin, flush=True)
+    assert line == "swept\n"
+    execute(["ip", "address", "add", SERVER, "dev", "lo"])
+    assert reader.stdout.readline() == "[True, True]\n", "a read was lost"
