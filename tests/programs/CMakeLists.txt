@@ -118,3 +118,11 @@ target_link_libraries(sweeper PRIVATE behaviour_support)
 
 add_executable(static_sweeper behaviour/sweeper.cpp)
 target_link_libraries(static_sweeper PRIVATE behaviour_support -static)
+
+add_executable(migrated_writer behaviour/migrated_writer.cpp)
+
+add_executable(sigbus_handler behaviour/sigbus_handler.cpp)
+
+add_executable(linked_sigbus_handler behaviour/sigbus_handler.cpp behaviour/support/linked.cpp)
+target_link_libraries(linked_sigbus_handler PRIVATE behaviour_support farfence)
+target_link_options(linked_sigbus_handler PRIVATE LINKER:--wrap=mmap)
