@@ -1,19 +1,18 @@
 #include "client/evictor/evictor.h"
 
 #include <linux/close_range.h>
-#include <linux/io_uring.h>
 #include <sched.h>
 
 #include <charconv>
 
 #include "base/linux.h"
+#include "client/evictor/confinement.h"
 #include "client/evictor/doorbell.h"
 #include "client/evictor/kill_notice.h"
 #include "client/evictor/last_thread.h"
 #include "client/evictor/later_calls.h"
 #include "client/evictor/sigbus_guard.h"
 #include "client/os/kernel_files.h"
-#include "client/os/seccomp.h"
 #include "client/traps/call_filter.h"
 
 namespace farfence::client {
@@ -21,41 +20,9 @@ namespace {
 
 // Orders come in bursts, and waking a sleeping CPU costs about this much.
 constexpr uint64_t kSpinMicroseconds = 50;
-constexpr int kThread = CLONE_VM | CLONE_THREAD | CLONE_SIGHAND | CLONE_FILES | CLONE_CHILD_CLEARTID;
 
-constinit bool is_confined = false;
-
-// The thread follows the program's ids and capabilities, but sometimes late, and not its chroot or filters.
-// So as root it gives up every system call that it does not need.
-MaybeFailure confine_this_thread() {
-  is_confined = sys(SYS_getuid) <= 0 || sys(SYS_geteuid) <= 0;
-  if (!is_confined) return std::nullopt;
-  SeccompProgram filter(failing_with(EPERM));
-  for (const int number : {SYS_futex, SYS_ioctl, SYS_write, SYS_madvise, SYS_process_madvise, SYS_sched_yield,
-                           SYS_pread64, SYS_exit_group})
-    filter.add(number, SECCOMP_RET_ALLOW, {});
-  for (const int number :
-       {SYS_poll, SYS_lseek, SYS_getdents64, SYS_readlinkat, SYS_mbind, SYS_getrusage})  // held/
-    filter.add(number, SECCOMP_RET_ALLOW, {});
-  for (const int number : {SYS_io_setup, SYS_io_submit, SYS_io_destroy})
-    filter.add(number, SECCOMP_RET_ALLOW, {});
-  filter.add(SYS_io_uring_register, SECCOMP_RET_ALLOW, {equals(lower_half(1), IORING_REGISTER_FILES_UPDATE)});
-  for (const int number : {SYS_getpid, SYS_gettid, SYS_getresuid, SYS_getresgid, SYS_capget, SYS_capset,
-                           SYS_setgroups, SYS_setresgid, SYS_setresuid})
-    filter.add(number, SECCOMP_RET_ALLOW, {});
-  for (const int option : {PR_GET_DUMPABLE, PR_SET_DUMPABLE, PR_SET_KEEPCAPS, PR_SET_MM, PR_SET_NAME})
-    filter.add(SYS_prctl, SECCOMP_RET_ALLOW, {equals(lower_half(0), option)});
-  for (const int number : {SYS_pidfd_getfd, SYS_statx})
-    filter.add(number, SECCOMP_RET_ALLOW, {});  // kill_notice.h
-  filter.add(SYS_rt_tgsigqueueinfo, SECCOMP_RET_ALLOW, {equals(lower_half(0), sys(SYS_getpid))});
-  filter.add(SYS_rt_sigaction, SECCOMP_RET_ALLOW, {equals(lower_half(0), SIGBUS)});
-  // For assistants.
-  filter.add(SYS_clone, SECCOMP_RET_ALLOW, {equals(lower_half(0), kThread, ~CLONE_UNTRACED)});
-  filter.add(SYS_mprotect, SECCOMP_RET_ALLOW, {equals(lower_half(2), kReadWrite)});
-  // For the end of its handshake. It cannot make another socket.
-  for (const int number : {SYS_recvmsg, SYS_close, SYS_munmap, SYS_exit})
-    filter.add(number, SECCOMP_RET_ALLOW, {});
-  return failure_if_negative("confine the evictor thread", filter.install(failing_with(EPERM), 0));
+MaybeFailure confine_if_root() {
+  return sys(SYS_getuid) > 0 && sys(SYS_geteuid) > 0 ? std::nullopt : confine_this_thread();
 }
 
 // The kernel moves pages only in the caller's address space, so only there does it notice an unmapped range.
@@ -92,7 +59,7 @@ MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_addres
   ready_.arena_address = arena_address;
   channel_ = nullptr;
   phase_ = joining;
-  clone_flags_ = kThread | flag_for_tracers();
+  clone_flags_ = Assistants::kCloneFlags | flag_for_tracers();
   const auto entry = [](void* self) { return static_cast<Evictor*>(self)->run(); };
   if (clone(entry, stack_.end(), clone_flags_, this, nullptr, nullptr, &phase_) < 0) {
     return kernel_failure("start the evictor thread", -errno);
@@ -120,6 +87,7 @@ void Evictor::add_stripes() {
 int Evictor::run() {
   change_signal_mask(SIG_SETMASK, ~uint64_t{0});
   sys(SYS_prctl, PR_SET_NAME, "farfence-evict");
+  forget_confinement();
   failure_ = join_daemon();
   if (!failure_) {
     channel_->sigbus_guard = channel::Guard::ready;
@@ -171,18 +139,25 @@ MaybeFailure Evictor::join_daemon() {
   // This takes about as long as the daemon does to answer.
   if (auto failure = remover_.open(ready_.arena_address, userfaults_, own_filters)) return failure;
   remover_.pauses().open(ready_.doorbell);
-  follower_.open();
+  if (!follower_.open() && ready_.is_alone != 0) {
+    return Failure{
+        FARFENCE_ERROR_SYSTEM,
+        Message({"without /proc, farfence's thread would keep the privileges that this process gives up "
+                 "later: mount it, attach before chroot, or give them up first"})};
+  }
   assistants_.open(*channel_, ready_.doorbell, clone_flags_);
   if (auto failure = try_later_calls()) return failure;
   sys(SYS_chdir, "/");  // Keeps no file system busy.
-  if (auto failure = own_filters != 0 ? confine_this_thread() : std::nullopt) return failure;
+  // The library alone would not see the program's own rules.
+  if (ready_.is_alone != 0 && !may_have_foreign_filter()) give_up_files_and_ports();
+  if (auto failure = own_filters != 0 ? confine_if_root() : std::nullopt) return failure;
 
   // A daemon that has died since it enrolled the process has left it to the next.
   if (auto failure = socket.await_answer(); failure && channel_->members.evictor_inode == 0) return failure;
   if (auto failure = remover_.register_staging(second_userfaultfd)) return failure;
   if (own_filters != 0) return std::nullopt;
   if (auto failure = filter_library()) return failure;
-  return confine_this_thread();
+  return confine_if_root();
 }
 
 MaybeFailure Evictor::map_channel() {
@@ -200,9 +175,39 @@ void Evictor::do_errand() {
   publish(phase_, serving);
 }
 
+void Evictor::follow_filter() {
+  have_done([this] { confine_beside_programs_filter(); });
+}
+
+void Evictor::follow_landlock() {
+  have_done([] { give_up_files_and_ports(); });
+}
+
+// A thread that shares one of the program's filters is in its sandbox, which may kill for a further filter.
+void Evictor::confine_beside_programs_filter() {
+  if (assistants_.has_new_filter()) return;
+  assistants_.dismiss();
+  if (!confine_this_thread()) assistants_.note_filters();
+}
+
+bool Evictor::may_have_foreign_filter() const {
+  return assistants_.count_filters() != count_own_filters() + (is_confined() ? 1 : 0);
+}
+
 std::optional<long> Evictor::pidfd_to_borrow_by() const {
-  if (assistants_.count_filters() != count_own_filters() + (is_confined ? 1 : 0)) return std::nullopt;
+  if (may_have_foreign_filter()) return std::nullopt;
   return remover_.own_pidfd();
+}
+
+void Evictor::follow_untold_changes() {
+  if (const std::optional<Identity> changed = follower_.look(assistants_.thread_ids())) {
+    assistants_.dismiss();
+    follower_.follow(*changed);
+  }
+  // A filter for all threads reaches them one by one, under a lock for which the next reading waits.
+  if (const uint64_t programs = is_confined() ? 0 : follower_.count_programs_filters();
+      programs != 0 && programs > assistants_.count_filters().value_or(programs))
+    confine_beside_programs_filter();
 }
 
 void Evictor::serve() {
@@ -229,10 +234,7 @@ void Evictor::serve() {
       tell_of_kill(channel.kill_notice, pidfd_to_borrow_by());
       ring_doorbell(ready_.doorbell);
     }
-    if (const std::optional<Identity> changed = follower_.look(assistants_.thread_ids())) {
-      assistants_.dismiss();
-      follower_.follow(*changed);
-    }
+    if (follower_.is_look_due()) follow_untold_changes();
     if (worked) continue;
     spinner.spin_while(channel.evictor_bell, bell, kSpinMicroseconds);
     if (channel.evictor_bell == bell) watch.sleep_while(channel.evictor_bell, bell);

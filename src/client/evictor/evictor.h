@@ -56,6 +56,10 @@ class Evictor {
     if (programs) have_done([this, identity = *programs] { follower_.follow(identity); });
   }
 
+  // Before the program's first thread gives itself a seccomp filter, or Landlock rules.
+  void follow_filter();
+  void follow_landlock();
+
   // PR_SET_MM_MAP, for which the program's own filter may kill its threads. `layout` is not far.
   void set_layout(const prctl_mm_map* layout) {
     have_done([layout] { sys(SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, layout, sizeof *layout, 0); });
@@ -93,6 +97,9 @@ class Evictor {
   MaybeFailure join_daemon();
   MaybeFailure map_channel();
   void do_errand();
+  void follow_untold_changes();
+  void confine_beside_programs_filter();
+  [[nodiscard]] bool may_have_foreign_filter() const;
   [[nodiscard]] std::optional<long> pidfd_to_borrow_by() const;
   [[noreturn]] void serve();
 

@@ -1,6 +1,7 @@
 #include "client/evictor/identity.h"
 
 #include <linux/capability.h>
+#include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 
@@ -13,6 +14,8 @@ constexpr uint64_t kTicksBetweenLooks = 100'000 * kTicksPerMicrosecond;
 
 // The thread needs no capability but these, by which to follow a later change.
 constexpr uint32_t kToChangeIds = CAP_TO_MASK(CAP_SETUID) | CAP_TO_MASK(CAP_SETGID);
+
+constexpr uint64_t kUnknownGroups = 1;  // As a digest.
 
 using Capabilities = std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3>;
 
@@ -53,13 +56,28 @@ struct Status {
   uint64_t groups_digest = 0;
 };
 
+// Since Linux 6.13. It does not tell the supplementary groups.
+std::optional<Status> ask_pidfd(long pidfd) {
+  struct PidfdInfo {
+    uint64_t wanted = 1 << 1;  // PIDFD_INFO_CREDS
+    uint64_t cgroup = 0;
+    std::array<uint32_t, 3> process_ids{};
+    std::array<uint32_t, 9> ids{};  // Users and groups in turn.
+  } info;
+  if (sys(SYS_ioctl, pidfd, _IOWR(0xff, 11, PidfdInfo), &info) < 0) return std::nullopt;
+  const std::optional<Capabilities> sets = capabilities_of(sys(SYS_getpid));
+  if (!sets) return std::nullopt;
+  const auto& ids = info.ids;
+  return Status{{{ids[0], ids[2], ids[4]}, {ids[1], ids[3], ids[5]}, permitted_in(*sets)}, kUnknownGroups};
+}
+
 // Nothing once the thread has ended, as libc then no longer changes it.
 std::optional<Status> read_status(long file) {
   Text text(file);
   Status status;
-  if (!text.skip_past("\nState:\t") || text.next() == 'Z' ||
-      !read_ids(text, "\nUid:", status.identity.users) || !read_ids(text, "\nGid:", status.identity.groups) ||
-      !text.skip_past("\nGroups:"))
+  if (!text.skip_past("\nState:\t")) return ask_pidfd(file);
+  if (text.next() == 'Z' || !read_ids(text, "\nUid:", status.identity.users) ||
+      !read_ids(text, "\nGid:", status.identity.groups) || !text.skip_past("\nGroups:"))
     return std::nullopt;
   constexpr uint64_t kPrime = 0x100000001b3;
   while (const std::optional<uint64_t> group = text.number())
@@ -100,15 +118,19 @@ std::optional<Identity> Identity::of_this_thread() {
   return identity;
 }
 
-void IdentityFollower::open() {
+bool IdentityFollower::open() {
   const long own_file = open_in(AT_FDCWD, "/proc/thread-self/status");
-  const Status own = read_status(own_file).value_or(Status{.groups_digest = 1});  // It may have some.
+  const std::optional<Status> own = read_status(own_file);
   sys(SYS_close, own_file);
-  followed_ = own.identity;
-  own_groups_ = own.groups_digest;
-  first_threads_status_ = can_change(followed_) ? open_in(AT_FDCWD, "/proc/self/status") : -1;
-  threads_ = can_change(followed_) ? open_in(AT_FDCWD, "/proc/self/task") : -1;
+  followed_ = own ? own->identity : Identity::of_this_thread().value_or(Identity{});
+  own_groups_ = own ? own->groups_digest : kUnknownGroups;
   next_look_ = __rdtsc() + kTicksBetweenLooks;
+  first_threads_status_ = open_in(AT_FDCWD, "/proc/self/status");
+  threads_ = -1;
+  if (!can_change(followed_)) return true;
+  if (first_threads_status_ < 0) first_threads_status_ = sys(SYS_pidfd_open, sys(SYS_getpid), 0);
+  threads_ = open_in(AT_FDCWD, "/proc/self/task");
+  return threads_ >= 0 || read_status(first_threads_status_);
 }
 
 void IdentityFollower::follow(const Identity& programs) {
@@ -156,9 +178,18 @@ std::optional<Identity> IdentityFollower::find_unprivileged_thread(std::span<con
   return found;
 }
 
-std::optional<Identity> IdentityFollower::look(std::span<const Word> assistants) {
-  if (first_threads_status_ < 0 || __rdtsc() < next_look_) return std::nullopt;
+bool IdentityFollower::is_look_due() {
+  if (first_threads_status_ < 0 || __rdtsc() < next_look_) return false;
   next_look_ = __rdtsc() + kTicksBetweenLooks;
+  return true;
+}
+
+uint64_t IdentityFollower::count_programs_filters() const {
+  Text status(first_threads_status_);
+  return status.skip_past("\nSeccomp_filters:") ? status.number().value_or(0) : 0;
+}
+
+std::optional<Identity> IdentityFollower::look(std::span<const Word> assistants) const {
   const std::optional<Status> first = read_status(first_threads_status_);
   if (!first) {
     const std::optional<Identity> other = find_unprivileged_thread(assistants);

@@ -16,9 +16,8 @@ bool tie_by_poll(int file, aio_context_t& context) {
   return sys(SYS_io_submit, context, 1, &requests) == 1;
 }
 
-bool may_poll() {
-  return sys(SYS_io_setup, 1, nullptr) == -EFAULT && sys(SYS_io_submit, 0, 0, nullptr) == -EINVAL;
-}
+// The process that attached. Its children of fork inherit this.
+constinit long founder = 0;
 
 }  // namespace
 
@@ -31,13 +30,16 @@ void MemoryTie::start_with(std::span<const int> userfaultfds) {
   ring_page_ = context_ = 0;
 }
 
-// Many machines forbid io_uring, and a foreign filter may kill a program that tries it. The tie by poll slows
-// the process's end, so it is made only once data is about to leave.
+// Many machines forbid io_uring, and a foreign filter may kill a program that tries it. Any user can use up
+// the machine's AIO requests, so one is taken now. A child of fork that may never need it tries again later.
 MaybeFailure MemoryTie::open(uint32_t own_filters, bool more_to_come) {
   if (own_status_number("\nSeccomp_filters:") == own_filters) tie_by_ring(more_to_come);
-  if (ring_page_ != 0 || (needed_ ? holds() : may_poll())) return std::nullopt;
-  return Failure{FARFENCE_ERROR_SYSTEM, Message({"without io_uring, or under a seccomp filter, paging needs "
-                                                 "io_setup and io_submit, which are refused"})};
+  if (founder == 0) founder = sys(SYS_getpid);
+  const bool can_wait = founder != sys(SYS_getpid) && !needed_;
+  if (tie_rest() || can_wait) return std::nullopt;
+  return Failure{FARFENCE_ERROR_SYSTEM,
+                 Message({"without io_uring, or under a seccomp filter, paging needs io_setup and io_submit, "
+                          "which are refused: allow them, or raise fs.aio-max-nr if that is used up"})};
 }
 
 // A mapping holds a ring that is never enabled, and the ring holds the files.
@@ -72,6 +74,10 @@ bool MemoryTie::add(int userfaultfd) {
 
 bool MemoryTie::holds() {
   if (!needed_) needed_ = true;
+  return tie_rest();
+}
+
+bool MemoryTie::tie_rest() {
   if (tied_ == count_) return true;
   while (tying_.exchange(true)) sys(SYS_sched_yield);
   while (tied_ < count_ && tie_by_poll(files_[tied_], context_)) ++tied_;

@@ -75,7 +75,8 @@ def test_direct_reads_from_nfs_arrive_in_pages_that_were_on_their_way_to_swap(sm
     group.mkdir()
     (group.parent / "cgroup.subtree_control").write_text("+memory")
     reader = small_cluster.spawn(["sh", "-c", f'echo $$ > {group}/cgroup.procs; exec "$@"', "sh",
-                                  *small_cluster.prefix(limit="8M"), sys.executable, "-c", READER, "/mnt/file"])
+                                  *small_cluster.prefix(attach="at-once", limit="8M"),
+                                  sys.executable, "-c", READER, "/mnt/file"])
     assert reader.stdout.readline() == "opened\n"
     execute(["ip", "address", "delete", f"{SERVER}/32", "dev", "lo"])
     print(file=reader.stdin, flush=True)

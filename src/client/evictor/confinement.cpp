@@ -1,0 +1,78 @@
+#include "client/evictor/confinement.h"
+
+#include <linux/io_uring.h>
+
+#include <utility>
+
+#include "client/evictor/assistants.h"
+#include "client/os/seccomp.h"
+
+namespace farfence::client {
+namespace {
+
+constinit bool confined = false;
+
+}  // namespace
+
+MaybeFailure confine_this_thread() {
+  if (confined) return std::nullopt;
+  SeccompProgram filter(failing_with(EPERM));
+  for (const int number : {SYS_futex, SYS_ioctl, SYS_write, SYS_madvise, SYS_process_madvise, SYS_sched_yield,
+                           SYS_pread64, SYS_exit_group})
+    filter.add(number, SECCOMP_RET_ALLOW, {});
+  for (const int number :
+       {SYS_poll, SYS_lseek, SYS_getdents64, SYS_readlinkat, SYS_mbind, SYS_getrusage})  // held/
+    filter.add(number, SECCOMP_RET_ALLOW, {});
+  for (const int number : {SYS_io_setup, SYS_io_submit, SYS_io_destroy})
+    filter.add(number, SECCOMP_RET_ALLOW, {});
+  filter.add(SYS_io_uring_register, SECCOMP_RET_ALLOW, {equals(lower_half(1), IORING_REGISTER_FILES_UPDATE)});
+  for (const int number : {SYS_getpid, SYS_gettid, SYS_getresuid, SYS_getresgid, SYS_capget, SYS_capset,
+                           SYS_setgroups, SYS_setresgid, SYS_setresuid})
+    filter.add(number, SECCOMP_RET_ALLOW, {});
+  for (const int option : {PR_GET_DUMPABLE, PR_SET_DUMPABLE, PR_SET_KEEPCAPS, PR_SET_MM, PR_SET_NAME})
+    filter.add(SYS_prctl, SECCOMP_RET_ALLOW, {equals(lower_half(0), option)});
+  for (const int number : {SYS_pidfd_getfd, SYS_statx})
+    filter.add(number, SECCOMP_RET_ALLOW, {});  // kill_notice.h
+  filter.add(SYS_rt_tgsigqueueinfo, SECCOMP_RET_ALLOW, {equals(lower_half(0), sys(SYS_getpid))});
+  filter.add(SYS_rt_sigaction, SECCOMP_RET_ALLOW, {equals(lower_half(0), SIGBUS)});
+  // For assistants.
+  filter.add(SYS_clone, SECCOMP_RET_ALLOW, {equals(lower_half(0), Assistants::kCloneFlags, ~CLONE_UNTRACED)});
+  filter.add(SYS_mprotect, SECCOMP_RET_ALLOW, {equals(lower_half(2), kReadWrite)});
+  // For the end of its handshake. It cannot make another socket.
+  for (const int number : {SYS_recvmsg, SYS_close, SYS_munmap, SYS_exit})
+    filter.add(number, SECCOMP_RET_ALLOW, {});
+  const long result = filter.install(failing_with(EPERM), 0);
+  confined = result == 0;
+  return failure_if_negative("confine the evictor thread", result);
+}
+
+bool is_confined() { return confined; }
+
+void forget_confinement() { confined = false; }
+
+// Each kind of right is numbered from zero, and the kernel refuses those that it does not know.
+void give_up_files_and_ports() {
+  struct Rights {
+    uint64_t files = 0;
+    uint64_t ports = 0;
+    uint64_t scopes = 0;
+  } rights;
+  long rules = -1;
+  const auto add = [&](uint64_t& kind, uint64_t right) {
+    kind |= right;
+    const long stricter = sys(SYS_landlock_create_ruleset, &rights, sizeof rights, 0);
+    if (stricter < 0) kind &= ~right;
+    if (stricter >= 0) sys(SYS_close, std::exchange(rules, stricter));
+    return stricter >= 0;
+  };
+  for (uint64_t* kind : {&rights.files, &rights.ports}) {
+    for (uint64_t right = 1; right != 0 && add(*kind, right);) right <<= 1;
+  }
+  constexpr uint64_t kAbstractSockets = 1;  // The next is for signals, which the thread must send.
+  add(rights.scopes, kAbstractSockets);
+  sys(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+  sys(SYS_landlock_restrict_self, rules, 0);
+  sys(SYS_close, rules);
+}
+
+}  // namespace farfence::client

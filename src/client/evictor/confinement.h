@@ -1,0 +1,19 @@
+// The evictor shares the program's memory, but not a sandbox that the program gives only its own threads. It
+// also follows a change of ids late, and no chroot. So it shuts itself in. These run on its thread.
+#pragma once
+
+#include "client/os/failure.h"
+
+namespace farfence::client {
+
+// Gives up every system call that the thread does not need. The program can then no longer put a filter on
+// all its threads, so this is only for root, and for a program that has a filter which the thread lacks.
+MaybeFailure confine_this_thread();
+bool is_confined();
+// For a new thread, since a child of fork inherits the last one's note.
+void forget_confinement();
+
+// Gives up all the access to files and sockets that Landlock can forbid.
+void give_up_files_and_ports();
+
+}  // namespace farfence::client

@@ -1,0 +1,25 @@
+"""Whatever paging will need later is taken at the start."""
+
+import errno
+import os
+
+import pytest
+
+from local_cluster import BUILD, execute
+from machines import IO_SETUP, KCMP, faking
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+
+def test_under_a_filter_a_process_has_its_aio_request_before_any_page_leaves(cluster):
+    """Any user may use the machine's up later."""
+    sweeper = cluster.spawn([*faking(KCMP, error=errno.EPERM), *cluster.prefix(attach="at-once"),
+                             BUILD / "tests/programs/sweeper", 1])
+    assert sweeper.stdout.readline() == "ready\n"
+    with open(f"/proc/{sweeper.pid}/maps") as mappings:
+        assert "[aio]" in mappings.read()
+
+
+def test_if_they_are_used_up_already_the_start_fails_with_that_cause(cluster):
+    result = execute([*faking(IO_SETUP, error=errno.EAGAIN), *cluster.prefix(attach="at-once"), "true"], check=False)
+    assert result.returncode != 0 and "fs.aio-max-nr" in result.stderr
