@@ -14,7 +14,6 @@
 #include "client/evictor/sigbus_guard.h"
 #include "client/os/kernel_files.h"
 #include "client/os/libc_names.h"
-#include "client/os/seccomp.h"
 #include "client/traps/call_filter.h"
 
 namespace farfence::client {
