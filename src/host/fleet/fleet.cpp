@@ -139,7 +139,7 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
       .own_reserved = info->callers_reserved,
       .others_largest = info->others_largest,
       .others_repair = info->others_unsafe_extents != 0,
-      .own_copies = info->callers_copies,
+      .own_copies = info->callers_copies + unseen,
       .others_copies = info->committed_extents - std::min(info->callers_copies, info->committed_extents),
       .keeps_ended_boots = info->ended_extents != 0,
       .drains = info->drains,

@@ -43,7 +43,7 @@ struct LastWord {
   wire::Reserved own_reserved;
   wire::Holders others_largest{};
   bool others_repair = false;  // Other hosts have extents that lack two complete copies.
-  uint32_t own_copies = 0;
+  uint32_t own_copies = 0;     // With those that it may have granted since.
   uint32_t others_copies = 0;
   bool keeps_ended_boots = false;
   uint64_t drains = 0;

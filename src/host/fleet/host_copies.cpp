@@ -28,6 +28,7 @@ CopyRef HostCopies::register_copy(DonorIndex donor) {
   wire::CopyId id = ++state_.record.last_copy;
   while (registers_[donor].knows(id)) id = ++state_.record.last_copy;  // A stray may have any name.
   registers_[donor].add(id);
+  ++state_.words[donor].own_copies;
   ++state_.view[donor].committed_extents;
   return {.id = id, .donor = donor};
 }
