@@ -19,8 +19,9 @@ def lose_one_in_each_of_two_racks(rig):
 
 def assert_on_course(rig, watch):
     """Twice in a row, since one slow spell may be the machine's."""
-    slow_spells = 0
-    while (needed := seconds_to_repair(rig, watch)) > 0:
+    slow_spells, began = 0, time.monotonic()
+    while (rest := seconds_to_repair(rig, watch)) > 0:
+        needed = time.monotonic() - began + rest
         slow_spells = slow_spells + 1 if needed > REPAIR_SECONDS else 0
         assert slow_spells < 2, f"at this pace the repair takes {needed:.0f} s"
 

@@ -70,9 +70,10 @@ def test_a_service_that_only_reads_goes_on_sharing_its_blocks(make_rig):
     assert not holds_within(6, lambda: committed_mib(rig, "service") > before + 8), "reads took room"
 
 
-@pytest.mark.known_bug("cut-refuses-a-rewrite", shows="the write did not wait: SIGBUS")
+@pytest.mark.known_bug("cut-refuses-a-rewrite", shows="the write did not wait: SIGBUS", depends_on_timing=True)
 def test_a_rewrite_waits_through_a_long_cut_though_the_program_once_forked(rig):
-    job = Actor(rig, "job", "fill 32", "read", "helper", commit="touch", limit="4M")
+    """A block is shared only if all its changes have gone out before the fork."""
+    job = Actor(rig, "job", "fill 32", "repeat 3; read", "sleep 200000", "helper", commit="touch", limit="4M")
     wait_until(lambda: len(rig.partitions()) == 1)
     rig.cut(rig.hosts, rig.donors)
     answer = job.ask("write-page 2048", patience=105)  # Longer than any first write may wait.
