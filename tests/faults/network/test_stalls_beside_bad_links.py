@@ -5,7 +5,7 @@ import time
 import pytest
 
 from actors import Actor, assert_no_stall
-from donors.test_ailing import firewalled, rules, set_mtu
+from donors.test_ailing import NAMED_WITHIN, firewalled, rules, set_mtu
 from fleets import await_memory, fullest, loads, problems
 from network.test_unknown_link_rates import count_silences, shape_links_to_donors
 from network.test_bad_paths import run
@@ -23,6 +23,17 @@ def start_writers(rig, mib, **terms):
     return writers
 
 
+def add_slow_link(mbit, queue_bytes):
+    run("tc qdisc add dev lo root handle 1: htb direct_qlen 10000",
+        f"tc class add dev lo parent 1: classid 1:1 htb rate {mbit}mbit quantum 9000",
+        f"tc qdisc add dev lo parent 1:1 bfifo limit {queue_bytes}")
+
+
+def behind_slow_link(rig, donors):
+    addresses = ", ".join(map(rig.ip, donors))
+    return rules("output", f"ip daddr {{ {addresses} }} ip saddr != {{ {addresses} }} meta priority set {0x10001}")
+
+
 @pytest.mark.known_bug("ailing-donor-is-gone-around-late", **shows_a_stall)
 def test_a_whole_rack_is_firewalled(make_rig):
     set_mtu(1500)
@@ -37,12 +48,10 @@ def test_a_donors_link_falls_to_2_mbit(make_rig):
     set_mtu(1500)
     rig = make_rig(donors=9, domains="abc" * 3, donor_mib=128, cache="128M", link=None, latency=None)
     writers = start_writers(rig, 24)
-    run("tc qdisc add dev lo root handle 1: htb direct_qlen 10000",
-        "tc class add dev lo parent 1: classid 1:1 htb rate 2mbit quantum 9000",
-        "tc qdisc add dev lo parent 1:1 bfifo limit 256000")
+    add_slow_link(mbit=2, queue_bytes=256000)
     held = loads(rig)
     for donor in sorted(held, key=held.get, reverse=True)[:4]:
-        with rules("output", f"ip daddr {rig.ip(donor)} meta priority set {0x10001}"):
+        with behind_slow_link(rig, [donor]):
             assert_no_stall(writers, 6)
         rig.await_health()
 
@@ -57,6 +66,18 @@ def test_a_donors_answers_come_later_and_later(own_network, make_cluster):
         rig.shape(late, delay_us=1000 * delay_ms)
         time.sleep(0.02)
     assert_no_stall([service], 5)
+
+
+@pytest.mark.known_bug("slow-majority-is-never-gone-around", **shows_a_stall)
+def test_a_rack_that_has_most_of_the_donors_stays_slow(make_rig):
+    rig = make_rig(donors=5, domains="aaabc", cache="128M", link=None, latency=None)
+    writers = start_writers(rig, 16) + start_writers(rig, 16)
+    add_slow_link(mbit=10, queue_bytes=100000)
+    with behind_slow_link(rig, rig.donors[:3]):
+        time.sleep(NAMED_WITHIN)
+        for writer in writers:
+            writer.do("longest-ms")
+        assert_no_stall(writers, 15)
 
 
 @pytest.mark.known_bug("filling-hosts-wait-for-frames", **shows_a_stall)

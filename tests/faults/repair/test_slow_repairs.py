@@ -1,6 +1,7 @@
 """A repair keeps the pace that the manual promises, and holds up no access. The long ones are judged by their start."""
 
 import signal
+import time
 
 import pytest
 
