@@ -32,6 +32,13 @@ struct Mount {
   std::string options;
 };
 
+// The kernel writes a space or a backslash in a mount's path as a backslash and three octal digits.
+std::string unescaped(std::string path) {
+  for (size_t at = 0; (at = path.find('\\', at)) != std::string::npos; ++at)
+    path.replace(at, 4, 1, static_cast<char>(std::strtol(path.substr(at + 1, 3).c_str(), nullptr, 8)));
+  return path;
+}
+
 Mount parse_mount(const std::string& line) {
   Mount mount;
   std::istringstream words(line);
@@ -40,6 +47,8 @@ Mount parse_mount(const std::string& line) {
   while (words >> skipped && skipped != "-") {
   }
   words >> mount.type >> skipped >> mount.options;
+  mount.root = unescaped(mount.root);
+  mount.place = unescaped(mount.place);
   return mount;
 }
 

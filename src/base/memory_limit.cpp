@@ -1,15 +1,81 @@
 #include "base/memory_limit.h"
 
+#include <linux/mempolicy.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <bitset>
+#include <functional>
 
 #include "base/cgroups.h"
+#include "base/geometry.h"
 #include "base/proc_files.h"
 
 namespace farfence {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+// A part of a NUMA node, in pages.
+struct Zone {
+  unsigned node = 0;
+  uint64_t managed = 0;
+  uint64_t free_or_files = 0;
+  uint64_t kept_back = 0;  // By the kernel.
+
+  [[nodiscard]] uint64_t used() const {
+    return managed - std::min(managed, std::max(free_or_files, kept_back) - kept_back);
+  }
+};
+
+std::vector<Zone> zones_in(const fs::path& zoneinfo) {
+  std::vector<Zone> zones;
+  std::ifstream file(zoneinfo);
+  for (std::string line; std::getline(file, line);) {
+    std::string key;
+    uint64_t number = 0;
+    std::istringstream(line) >> key >> number;
+    if (key == "Node") zones.push_back({.node = static_cast<unsigned>(number)});
+    if (key == "managed") zones.back().managed = number;
+    if (key == "nr_free_pages" || key == "nr_zone_inactive_file" || key == "nr_zone_active_file")
+      zones.back().free_or_files += number;
+    if (key == "protection:") std::istringstream(line.substr(line.rfind(' '))) >> number;
+    if (key == "high" || key == "protection:") zones.back().kept_back += number;
+  }
+  return zones;
+}
+
+uint64_t sum_of_zones(const MemoryBound& bound, auto pages) {
+  uint64_t sum = 0;
+  for (const Zone& zone : zones_in(bound.path))
+    sum += std::ranges::count(bound.nodes, zone.node) * std::invoke(pages, zone);
+  return sum * kPageBytes;
+}
+
+// By its cpuset and its own policy. None if it may use them all.
+std::vector<unsigned> nodes_bound_to(const fs::path& zoneinfo) {
+  std::bitset<1024> allowed;
+  std::bitset<1024> of_policy;
+  int policy = 0;
+  if (syscall(SYS_get_mempolicy, nullptr, &allowed, allowed.size(), nullptr, MPOL_F_MEMS_ALLOWED) != 0)
+    return {};
+  syscall(SYS_get_mempolicy, &policy, &of_policy, of_policy.size(), nullptr, 0);
+  if ((policy & ~MPOL_MODE_FLAGS) == MPOL_BIND) allowed &= of_policy;
+  const auto is_barred = [&](const Zone& zone) { return zone.managed != 0 && !allowed[zone.node]; };
+  if (std::ranges::none_of(zones_in(zoneinfo), is_barred)) return {};
+  std::vector<unsigned> nodes;
+  for (unsigned node = 0; node < allowed.size(); ++node) {
+    if (allowed[node]) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+}  // namespace
+
 uint64_t MemoryBound::bytes() const {
+  if (kind == Kind::numa_nodes) return sum_of_zones(*this, &Zone::managed);
   // This figure includes the cgroups above, even those that are out of sight.
   if (kind == Kind::cgroup_v1) return number_in(path / "memory.stat", "hierarchical_memory_limit");
   // Past memory.high, a process whose memory cannot be reclaimed is slowed almost to a stop.
@@ -20,6 +86,7 @@ uint64_t MemoryBound::bytes() const {
 }
 
 uint64_t MemoryBound::unreclaimable_bytes() const {
+  if (kind == Kind::numa_nodes) return sum_of_zones(*this, &Zone::used);
   if (kind == Kind::machine) {
     const uint64_t kib = number_in(path, "MemTotal:");
     return (kib - std::min(kib, number_in(path, "MemAvailable:"))) << 10;
@@ -47,6 +114,23 @@ std::vector<MemoryBound> memory_bounds(const fs::path& proc) {
   std::vector<MemoryBound> bounds = cgroup_memory_bounds(cgroup_membership("self", proc), proc);
   bounds.insert(bounds.begin(), {MemoryBound::Kind::machine, proc / "meminfo"});
   return bounds;
+}
+
+std::vector<MemoryBound> own_memory_bounds() {
+  std::vector<MemoryBound> bounds = memory_bounds();
+  const fs::path zoneinfo = "/proc/zoneinfo";
+  if (auto nodes = nodes_bound_to(zoneinfo); !nodes.empty())
+    bounds.push_back({MemoryBound::Kind::numa_nodes, zoneinfo, std::move(nodes)});
+  return bounds;
+}
+
+// Every cgroup but the root has a type.
+bool has_hidden_cgroups() {
+  const std::string membership = cgroup_membership();
+  const std::vector<Cgroup> cgroups = cgroups_of(membership, "memory");
+  if (cgroups.empty()) return !membership.empty();
+  return std::ranges::none_of(cgroups, &Cgroup::is_v1) &&
+         fs::exists(cgroups.front().directory / "cgroup.type");
 }
 
 MemoryBound tightest(const std::vector<MemoryBound>& bounds) {

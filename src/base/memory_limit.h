@@ -9,10 +9,11 @@ namespace farfence {
 
 // One bound on memory, shared by every process under it. An operator can move it at any time.
 struct MemoryBound {
-  enum class Kind { machine, cgroup_v1, cgroup_v2 };
+  enum class Kind { machine, numa_nodes, cgroup_v1, cgroup_v2 };
 
   Kind kind = Kind::machine;
-  std::filesystem::path path;  // The cgroup's directory, or the machine's /proc/meminfo.
+  std::filesystem::path path;  // The cgroup's directory, /proc/meminfo or /proc/zoneinfo.
+  std::vector<unsigned> nodes{};
 
   // Reads it afresh. UINT64_MAX if there is no limit just now.
   [[nodiscard]] uint64_t bytes() const;
@@ -26,6 +27,11 @@ std::vector<MemoryBound> cgroup_memory_bounds(const std::string& membership,
 
 // The machine, and each memory cgroup in sight from this process's own up. Tests give another `proc`.
 std::vector<MemoryBound> memory_bounds(const std::filesystem::path& proc = "/proc");
+
+// Those, and any NUMA nodes that this process is bound to.
+std::vector<MemoryBound> own_memory_bounds();
+// Whether a cgroup above those in sight may have a limit. Only version 1 tells of such limits.
+bool has_hidden_cgroups();
 
 // The one that allows least just now.
 MemoryBound tightest(const std::vector<MemoryBound>& bounds);

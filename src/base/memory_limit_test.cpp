@@ -72,6 +72,13 @@ TEST_F(MemoryLimit, IsFoundInAContainerOfVersion1) {
   EXPECT_EQ(limit(), 3000);
 }
 
+TEST_F(MemoryLimit, IsFoundUnderANameThatMountsEscape) {
+  put("self/cgroup", "0::/far\\x2dmemory pool\n");
+  put("self/mountinfo", mount(R"(/far\134x2dmemory\040pool)", R"(v\0402)", "cgroup2 cgroup2 rw"));
+  put("v 2/memory.max", "3000\n");
+  EXPECT_EQ(limit(), 3000);
+}
+
 TEST_F(MemoryLimit, FilesDoNotCountTowardsIt) {
   put("v1/memory.usage_in_bytes", "1000\n");
   put("v1/memory.stat", "inactive_file 1\nactive_file 2\ntotal_inactive_file 100\ntotal_active_file 200\n");

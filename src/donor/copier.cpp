@@ -6,8 +6,12 @@
 namespace farfence::donor {
 namespace {
 
-constexpr size_t kMostBytes = 64 << 20;
 constexpr size_t kMostBytesOfProcess = 1 << 20;  // Any more are mostly resends.
+
+// This fits in what a donor asks for beside its store: see memory_for_store.
+size_t most_bytes(const Store& store) {
+  return std::clamp<size_t>(store.capacity_extents() * (kExtentBytes / 128), 8 << 20, 64 << 20);
+}
 
 }  // namespace
 
@@ -36,7 +40,7 @@ bool Copier::defer(const net::Request& request) {
   KeptRequest write(request);
 
   const std::lock_guard lock(mutex_);
-  if (bytes_ >= kMostBytes) return true;
+  if (bytes_ >= most_bytes(store_)) return true;
   const auto [queue, is_new] = queues_.try_emplace(clone->ticket / wire::kTicketsOfProcess);
   if (queue->second.bytes >= kMostBytesOfProcess) return true;
   queue->second.writes.push_back(std::move(write));

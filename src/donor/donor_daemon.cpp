@@ -26,7 +26,8 @@ uint32_t extents_of(const DonorOptions& options) { return options.capacity_bytes
 TmpfsMedium::Options medium_options(const DonorOptions& options) {
   return {.length = layout::bytes_for(extents_of(options)),
           .claim = claim_of(options.cluster_keys.held().front()->key, options.listen, options.name),
-          .bounds = memory_bounds(),
+          .bounds = own_memory_bounds(),
+          .has_hidden_cgroups = has_hidden_cgroups(),
           .unbacked = options.unbacked};
 }
 

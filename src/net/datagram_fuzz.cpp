@@ -32,7 +32,7 @@ void examine(std::span<std::byte> received) {
     const HandshakeDatagram answer = table.answer(*piece, 1, {});
     FARFENCE_CHECK(answer.envelope.purpose == Purpose::wrong_key &&
                    answer.bytes().size() == kLeastEnvelopeBytes);
-    if (piece->envelope.version == kProtocolVersion && reassembly.add(*piece, whole)) {
+    if (piece->envelope.version == kProtocolVersion && reassembly.add(*piece, {}, whole)) {
       FARFENCE_CHECK(!session.verify(*piece, 1, {whole->data(), piece->envelope.message_bytes}));
     }
     examine_signed(*piece);

@@ -41,7 +41,7 @@ std::optional<Delivery> Inbox::examine(const Piece& piece, Gate& gate) {
   if (!gate.screen(piece, from_)) return std::nullopt;
   Bytes message = piece.bytes;
   if (!piece.is_whole()) {
-    if (!reassembly_.add(piece, assembled_)) return std::nullopt;
+    if (!reassembly_.add(piece, arrived_, assembled_)) return std::nullopt;
     message = {assembled_->data(), piece.envelope.message_bytes};
   }
   std::optional<Delivery> delivery = gate.admit(piece, message, from_);

@@ -22,9 +22,7 @@ namespace farfence::donor {
 
 namespace {
 
-constexpr size_t kHugePageBytes = 2 << 20;
 constexpr size_t kLargestStep = 64 << 20;
-constexpr int kMadvCollapse = 25;  // Linux 6.1.
 constexpr Duration kWaitForRoom = 100ms;
 
 constexpr size_t round_down(size_t bytes, size_t unit) { return bytes / unit * unit; }
@@ -208,6 +206,13 @@ size_t TmpfsMedium::next_step() {
       {free_memory_within(options_.bounds).bytes / kMostTakers, free_bytes_beside(file_), kLargestStep});
 }
 
+// A trial that fails has filled the cgroup for a moment, so it is seldom repeated.
+bool TmpfsMedium::meets_hidden_limit(size_t bytes) const {
+  if (!options_.has_hidden_cgroups) return false;
+  if (clock_now() >= next_trial_.load() && cgroups_refuse(bytes)) next_trial_ = clock_now() + 1min;
+  return clock_now() < next_trial_.load();
+}
+
 bool TmpfsMedium::grow_to(size_t length) {
   const size_t before = length_;
   if (options_.unbacked) {
@@ -218,7 +223,7 @@ bool TmpfsMedium::grow_to(size_t length) {
   const uint64_t held = stat_of(file_).st_blocks * S_BLKSIZE;  // A huge page may reach past the end.
   const uint64_t lacking = in_pages(length) - std::clamp(held, in_pages(before), in_pages(length));
   if (std::min(free_memory_within(options_.bounds).bytes, free_bytes_beside(file_)) < lacking ||
-      (length > options_.length && !keep_from_swap({start_, length}))) {
+      meets_hidden_limit(lacking) || (length > options_.length && !keep_from_swap({start_, length}))) {
     return false;
   }
   if (!set_length(length) || !take(before, length)) {
@@ -343,7 +348,8 @@ Result<Fd> TmpfsMedium::make_successor(uint64_t identity) const {
   FARFENCE_TRY(successor);
   const auto no_room = [] { return fail("there is no room for a copy of it"); };
   const size_t length = options_.unbacked ? bytes_held() : length_.load();
-  if (std::min(free_memory_within(options_.bounds).bytes, free_bytes_beside(*successor)) < length)
+  if (std::min(free_memory_within(options_.bounds).bytes, free_bytes_beside(*successor)) < length ||
+      meets_hidden_limit(length))
     return no_room();
   for (size_t taken = 0; !options_.unbacked && taken < length;) {
     const size_t step = take_step(*successor, taken, length);

@@ -7,6 +7,7 @@
 
 #include "base/fd.h"
 #include "base/mapping.h"
+#include "base/time.h"
 #include "donor/store/free_memory.h"
 #include "donor/store/layout.h"
 
@@ -23,7 +24,8 @@ class TmpfsMedium : public Medium {
     size_t length = 0;      // That it is to have. It may grow to this, or to the machine's memory.
     layout::Claim claim{};  // A store that is another donor's is refused.
     std::vector<MemoryBound> bounds{};
-    bool unbacked = false;  // For tests: memory is taken only as pages are touched.
+    bool has_hidden_cgroups = false;  // Above those, with limits of their own.
+    bool unbacked = false;            // For tests: memory is taken only as pages are touched.
   };
 
   // Whether it would open: its place, format and claim, room for its tables, and the memory lock. Changes
@@ -77,6 +79,7 @@ class TmpfsMedium : public Medium {
   [[nodiscard]] size_t bytes_held() const;
   [[nodiscard]] bool has_holes() const { return bytes_held() < length_; }
   void look_for_holes();
+  [[nodiscard]] bool meets_hidden_limit(size_t bytes) const;
   [[nodiscard]] bool take(size_t first, size_t end);
   [[nodiscard]] bool take_small_pages(size_t first, size_t end);
   [[nodiscard]] bool collapse(size_t first, size_t end) const;
@@ -93,6 +96,7 @@ class TmpfsMedium : public Medium {
   Mapping addresses_;
   std::byte* const start_;  // In those, aligned to a huge page.
   size_t mapped_ = 0;
+  mutable std::atomic<Instant> next_trial_{};
   size_t missing_bytes_ = 0;  // At the last look for holes.
   std::atomic<uint64_t> holes_found_ = 0;
   std::atomic<size_t> small_bytes_ = 0;

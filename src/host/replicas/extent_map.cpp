@@ -110,15 +110,17 @@ bool ExtentMap::refresh() {
 bool ExtentMap::take_view() {
   const uint64_t fleet_revision = fleet_.revision();
   if (std::exchange(fleet_revision_, fleet_revision) == fleet_revision) return false;
-  const bool found_strays = take_strays();  // First, so that the view has their donors.
+  // First, so that the view has their donors.
+  const auto strays = open_.empty() ? std::vector<Stray>() : fleet_.copies.take_strays(first_ticket());
   FleetView before = std::exchange(view_, fleet_.view());
   domains_up_ = domains_up_in(view_);
   before.resize(view_.size());
   for (Walk& walk : walks_) walk.before.resize(view_.size());
-  if (std::ranges::equal(before, view_, same_but_for_load)) return found_strays;
+  const bool changed = !std::ranges::equal(before, view_, same_but_for_load);
   if (!std::ranges::equal(before, view_, same_for_copies)) walks_.push_back({std::move(before)});
-  ++revision_;
-  return true;
+  if (changed) ++revision_;
+  take_strays(strays);
+  return changed || !strays.empty();
 }
 
 void ExtentMap::catch_up(Extent extent, const FleetView& before) {
@@ -172,9 +174,7 @@ void ExtentMap::doubt(Extent extent, wire::CopyId id) {
   copy.doubted = missed_nothing && written(extent);
 }
 
-bool ExtentMap::take_strays() {
-  if (open_.empty()) return false;
-  const std::vector<Stray> strays = fleet_.copies.take_strays(first_ticket());
+void ExtentMap::take_strays(const std::vector<Stray>& strays) {
   for (const auto& [extent, copy] : strays) {
     if (committed(extent)) {
       spares_.emplace(extent, copy);
@@ -184,7 +184,6 @@ bool ExtentMap::take_strays() {
       fleet_.copies.release(copy);
     }
   }
-  return !strays.empty();
 }
 
 // A donor that answered at another's address may have been granted a copy of the same name.

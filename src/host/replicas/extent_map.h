@@ -238,7 +238,7 @@ class ExtentMap {
   [[nodiscard]] bool may_have_lost_pages(Extent extent, const DonorView& was, const DonorView& is) const;
   [[nodiscard]] bool may_share_pages(Extent extent, uint64_t ticket) const;
   void doubt(Extent extent, wire::CopyId id);
-  bool take_strays();
+  void take_strays(const std::vector<Stray>& strays);
   void drop_spare(Extent extent, CopyRef spare);
   void enter(Extent extent, const Copy& copy);
   CopyRef vacate(Extent extent, wire::CopyId id);
