@@ -130,7 +130,7 @@ bool has_hidden_cgroups() {
   const std::vector<Cgroup> cgroups = cgroups_of(membership, "memory");
   if (cgroups.empty()) return !membership.empty();
   return std::ranges::none_of(cgroups, &Cgroup::is_v1) &&
-         fs::exists(cgroups.front().directory / "cgroup.type");
+         !text_in(cgroups.front().directory / "cgroup.type").empty();
 }
 
 MemoryBound tightest(const std::vector<MemoryBound>& bounds) {

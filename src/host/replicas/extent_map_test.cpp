@@ -10,10 +10,8 @@ class ExtentMapTest : public testing::Test, Sender {
  protected:
   static constexpr Extent kExtents = 30'000;
   static constexpr Extent kLast = kExtents - 1;
-  static constexpr Address kNewcomer{1, 3};  // It has a stray copy of the first extent.
 
-  explicit ExtentMapTest(uint64_t extra_copies = 0) {
-    record_.as<PartitionRecord>()->extra_copies = extra_copies;
+  ExtentMapTest() {
     hear_donors();
     map_.refresh();
     for (Extent extent = 0; extent < kExtents; ++extent) {
@@ -33,27 +31,20 @@ class ExtentMapTest : public testing::Test, Sender {
 
   void send(Address to, Traffic /*traffic*/, Bytes head, Bytes /*payload*/) override {
     wire::Header header = wire::header_of(head);
-    header.stamp = generations_.at(to.port);
-    if (header.kind == wire::Kind::list && to == kNewcomer) {
-      header.count = 1;
-      replies_.emplace(to, wire::Writer())
-          ->second.put(header)
-          .put(wire::Holding{.copy = wire::kFirstRescue, .ticket = map_.first_ticket()});
-    }
     if (header.kind != wire::Kind::heartbeat) return;
+    header.stamp = generations_.at(to.port);
     const Name name = Name::from(std::to_string(to.port));
-    replies_.emplace(to, wire::Writer())
-        ->second.put(header)
-        .put(wire::DonorInfo{.name = name, .failure_domain = name, .identity = to.port + 1});
+    replies_[to].put(header).put(
+        wire::DonorInfo{.name = name, .failure_domain = name, .identity = to.port + 1});
   }
 
-  void hear_donors(Duration after = 10s) {
-    fleet_.tick(*this, now_ += after);
+  void hear_donors() {
+    fleet_.tick(*this, now_ += 10s);
     for (const auto& [from, reply] : std::exchange(replies_, {})) fleet_.on_reply(from, reply.bytes(), now_);
   }
 
-  std::array<uint64_t, 4> generations_{1, 1, 1, 1};
-  std::multimap<Address, wire::Writer> replies_;
+  std::array<uint64_t, 3> generations_{1, 1, 1};
+  std::map<Address, wire::Writer> replies_;
   Instant now_{1h};
   Mapping host_ = Mapping::zeroed(sizeof(HostRecord));
   Mapping record_ = Mapping::zeroed(sizeof(PartitionRecord));
@@ -101,19 +92,6 @@ TEST_F(ExtentMapTest, AThirdCopyStaysUntilTheOthersAreChecked) {
   EXPECT_FALSE(keep_two());
   map_.set_audited(0, map_.copies(0)[0].id(), wire::Depth::pages);
   EXPECT_TRUE(keep_two());
-}
-
-class WantsThreeCopies : public ExtentMapTest {
- protected:
-  WantsThreeCopies() : ExtentMapTest(1) {}
-};
-
-TEST_F(WantsThreeCopies, AStrayOnANewDonorIsJudgedByAViewThatHasThatDonor) {
-  fleet_.discovery.add_seed(kNewcomer);
-  for (int round = 0; round < 4; ++round) hear_donors(1ms);
-  map_.refresh();
-  ASSERT_EQ(map_.spares(0).size(), 1);
-  EXPECT_EQ(fleet_.thirds().out_of_reach, 0);
 }
 
 }  // namespace

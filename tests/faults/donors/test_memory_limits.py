@@ -59,7 +59,6 @@ def assert_survives(cgroup, actors, script):
     assert not cgroup.kills(), "the kernel killed the donor"
 
 
-@pytest.mark.known_bug("donor-outgrows-its-cgroup", shows="the kernel killed the donor", depends_on_timing=True)
 def test_it_stays_within_its_cgroup_while_programs_fork_and_write(make_cgroup, make_rig):
     rig = make_rig(donors=2, donor_mib=1400, unbacked=True, hosts=4, cache="128M")
     cgroup = confine_tightly(rig, make_cgroup, "donor0", 1400)
@@ -68,7 +67,6 @@ def test_it_stays_within_its_cgroup_while_programs_fork_and_write(make_cgroup, m
         assert_survives(cgroup, jobs, script)
 
 
-@pytest.mark.known_bug("donor-outgrows-its-cgroup", shows="the kernel killed the donor", depends_on_timing=True)
 def test_it_stays_within_its_cgroup_on_a_lossy_link(make_cgroup, make_rig):
     execute("ip link set lo mtu 1500 gso_max_segs 1".split())
     rig = make_rig(donors=2, donor_mib=256)
@@ -87,7 +85,6 @@ def escaped_cgroup():
         yield made
 
 
-@pytest.mark.known_bug("donor-misses-a-limit", shows="the kernel killed the donor")
 def test_it_finds_the_limit_of_a_container_whose_cgroup_has_a_backslash(escaped_cgroup, make_rig, tmp_path):
     hierarchy = "/sys/fs/cgroup" + "/memory" * escaped_cgroup.is_v1
     mounts = 'mount --bind "$0" "$1" && umount --lazy "$2" && mount --move "$1" "$2" && shift 2 && exec "$@"'
@@ -97,7 +94,6 @@ def test_it_finds_the_limit_of_a_container_whose_cgroup_has_a_backslash(escaped_
 
 
 @pytest.mark.guest("6.12")
-@pytest.mark.known_bug("donor-misses-a-limit", shows="the kernel killed the donor")
 def test_it_survives_a_limit_above_its_cgroup_namespace(make_rig):
     Path("/sys/fs/cgroup/cgroup.subtree_control").write_text("+memory")
     own = MemoryCgroup(150).child("container")
@@ -108,7 +104,6 @@ def test_it_survives_a_limit_above_its_cgroup_namespace(make_rig):
 
 @pytest.mark.guest("6.12", qemu="-object memory-backend-ram,id=large,size=1664M -numa node,cpus=0-1,memdev=large "
                                 "-object memory-backend-ram,id=small,size=384M -numa node,cpus=2,memdev=small".split())
-@pytest.mark.known_bug("donor-misses-a-limit", shows="the kernel killed the donor")
 def test_it_survives_being_bound_to_a_small_memory_node(make_rig):
     Path("/sys/fs/cgroup/cgroup.subtree_control").write_text("+cpuset")
     bound = Cgroup("cpuset")

@@ -23,7 +23,6 @@ PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
 OWNER_BYTES = 256
 
 
-@pytest.mark.known_bug("daemon-reads-past-its-view", shows="it read beyond a block", depends_on_timing=True)
 def test_it_reads_only_its_own_memory_after_a_pause_in_which_a_new_donor_took_its_rescues(make_rig):
     rig = make_rig(donor_mib=2048, unbacked=True, cache="128M")
     rig.wrap("host0", ["taskset", "--cpu-list", max(os.sched_getaffinity(0)),

@@ -11,6 +11,8 @@ import pytest
 import store
 from local_cluster import FARFENCE, execute, flags, wait_until
 from repair.test_room_for_repair import mount_tmpfs, move_stores  # noqa: F401
+from runs import ask
+from stores.test_misplaced_pages import RIGHT, writer
 
 
 @pytest.fixture
@@ -98,9 +100,9 @@ def delete_both_names(rig, donor, path):
 def test_hosts_hear_at_once_of_a_cut_that_no_read_and_no_scrub_has_met(make_rig):
     """The scrub needs 15 s to reach the last of these copies."""
     rig = make_rig(donors=2, donor_mib=384)
-    writer = rig.start([sys.executable, "-c", "import mmap; m = mmap.mmap(-1, 240 << 20, flags=mmap.MAP_PRIVATE); "
+    filler = rig.start([sys.executable, "-c", "import mmap; m = mmap.mmap(-1, 240 << 20, flags=mmap.MAP_PRIVATE); "
                         "m[::4096] = b'x' * 61440; print(flush=True); input()"], limit="4M")
-    assert writer.stdout.readline() == "\n"
+    assert filler.stdout.readline() == "\n"
     path = rig.store("donor0")
     length = path.stat().st_size
     os.truncate(path, store.place_of_body(55))
@@ -197,3 +199,15 @@ def test_that_drain_does_not_outlast_the_donors_process(pair):
     hidden.replace(path)
     pair.revive("donor0")
     assert pair.node("donor0")["state"] == "up"
+
+
+@pytest.mark.known_bug("nameless-stores-die-with-their-donors", shows="lost its pages")
+def test_donors_are_killed_while_their_stores_have_no_name_and_no_room_for_a_copy(mount_tmpfs, pair):  # noqa: F811
+    mounts = [mount_tmpfs(140) for _ in pair.donors]
+    move_stores(pair, mounts)
+    program = writer(pair, 0, "1 1")
+    for donor, tmpfs in zip(pair.donors, mounts):
+        delete_both_names(pair, donor, tmpfs / donor)
+    wait_until(lambda: all("has left its path" in pair.logs()[donor] for donor in pair.donors))
+    pair.restart(*pair.donors)
+    assert ask(program, "check") == RIGHT, "the program lost its pages"
