@@ -5,6 +5,8 @@
 // ever changes those: the evictor dismisses them all before it does anything but carry out orders.
 #pragma once
 
+#include <sched.h>
+
 #include <optional>
 #include <span>
 
@@ -15,14 +17,20 @@ namespace farfence::client {
 // Used only by the evictor thread.
 class Assistants {
  public:
+  static constexpr int kCloneFlags =
+      CLONE_VM | CLONE_THREAD | CLONE_SIGHAND | CLONE_FILES | CLONE_CHILD_CLEARTID;
+
   explicit Assistants(PageRemover& remover) : remover_(remover) {}
 
   // Before the thread is confined. It was itself made with these flags, so its filters allow them.
   void open(channel::Channel& channel, int doorbell, int clone_flags);
+  // The seccomp filters that they would have, unless /proc is hidden.
+  [[nodiscard]] std::optional<uint64_t> count_filters() const;
   // Once farfence has installed its last filter.
   void note_filters() { filters_ = count_filters(); }
   // One that the program has since put on all its threads might kill it for a further kind of call.
-  [[nodiscard]] bool may_have_new_filter() const { return !filters_ || count_filters() != filters_; }
+  [[nodiscard]] bool has_new_filter() const { return count_filters() != filters_; }
+  [[nodiscard]] bool may_have_new_filter() const { return !filters_ || has_new_filter(); }
 
   // Carries out one order, if any is waiting. It may first start an assistant for the others.
   bool carry_out_order();
@@ -38,7 +46,6 @@ class Assistants {
  private:
   static constexpr uint32_t kMost = channel::kEvictors - 1;
 
-  [[nodiscard]] std::optional<uint64_t> count_filters() const;
   void start_one();
 
   // These run on any of the threads. The evictor's number is zero.
