@@ -13,3 +13,5 @@ The command also searched each host's list once for each donor, and now reads it
 
 **What is left.** With 100 real hosts and 40 donors on ten cores, nine commands took 0.26-0.39 s before and 0.23-0.32 after. So the heartbeats were little of the wait.
 The replies still have a row for each host and donor together, and `--json` prints 3 MB there. Hosts could leave out the rows that show nothing wrong.
+
+**Since then.** The sample [let status count a dropped page](bugs/status-counts-a-dropped-page.md). Only commands that say nothing of copies still use it.

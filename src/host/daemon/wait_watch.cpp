@@ -12,9 +12,14 @@ namespace {
 constexpr Duration kInterval = 500ms;
 constexpr Duration kTimeToNotice = 3 * kInterval;  // A thread's wait is dated from the third look at worst.
 
-bool has_sleepers(const Userfault& arena) {
-  const std::string total = word_in(fmt::format("/proc/self/fdinfo/{}", arena.fd()), "total:");
-  return !total.empty() && total != "0";
+bool has_sleepers(const Userfault& arena, StripeSet stripes) {
+  bool any = false;
+  channel::for_each_stripe(stripes, [&](Stripe stripe) {
+    if (any) return;
+    const std::string total = word_in(fmt::format("/proc/self/fdinfo/{}", arena.fd(stripe)), "total:");
+    any = !total.empty() && total != "0";
+  });
+  return any;
 }
 
 bool is_stopped(int pid) {
@@ -42,7 +47,10 @@ void WaitWatch::Watched::look(ServedProcess& process, Instant now) {
   fork.observe(fork_edges % 2 != 0, fork_edges);
   const uint32_t answered = channel.mailbox.answered;
   call.observe(channel.mailbox.asked != answered, answered);
-  const bool any_sleeps = has_sleepers(*origin.arena);
+  // So that an idle process costs little. A thread that sleeps has an access on record, or an unread report.
+  const StripeSet stripes =
+      accesses.empty() ? origin.arena->with_reports() | channel::only(0) : origin.arena->stripes();
+  const bool any_sleeps = has_sleepers(*origin.arena, stripes);
   faults.observe(any_sleeps, channel.statistics.faults);
   look_at_threads(process, any_sleeps, now);
   calm_at = std::min(now, longest(process, {}, now).since);

@@ -413,7 +413,6 @@ void Partition::wake_after_calls() {
 }
 
 void Partition::publish(Instant now) {
-  constexpr auto kRelaxed = std::memory_order_relaxed;
   context_.usage.held = context_.table.held();
   context_.usage.mapped = context_.table.mapped();
   context_.usage.stuck = context_.table.stuck();
@@ -424,6 +423,11 @@ void Partition::publish(Instant now) {
   context_.frames.report(context_.usage);
   context_.review_scanning();
   scans_beside_a_service_.set(context_.scanning && context_.link.urgent_reads_about(now));
+  publish_statistics();
+}
+
+void Partition::publish_statistics() {
+  constexpr auto kRelaxed = std::memory_order_relaxed;
   channel::Statistics& statistics = context_.channel.statistics;
   statistics.pages_read.store(context_.pages_read, kRelaxed);
   statistics.pages_written.store(context_.pages_written, kRelaxed);
@@ -436,6 +440,7 @@ PartitionReport Partition::report() {
   const Lock lock(mutex_);
   ExtentMap& map = context_.map;
   if (map.refresh() || context_.drops.pending()) context_.surroundings.wake_for_upkeep();
+  publish_statistics();  // The next daemon counts on from those, and must report no less.
   PartitionReport report{.resident_pages = context_.table.held(),
                          .quota_pages = context_.frames.target(),
                          .reserved_pages = context_.frames.reserved(),

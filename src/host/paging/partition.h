@@ -117,6 +117,7 @@ class Partition final : private StoredPages {
   void wake_after_calls();
   [[nodiscard]] bool needs_waking(bool has_work) { return has_work && !std::exchange(upkeep_asked_, true); }
   void publish(Instant now);
+  void publish_statistics();
   void relied_on(Extent extent, ExtentVersions& versions) const override;
   void lose(Page page, wire::Version version) override;
   bool repair_together(Extent extent, const Copies& kept, Instant now) override {

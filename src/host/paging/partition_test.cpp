@@ -129,6 +129,14 @@ TEST_F(PartitionTest, AServiceDoesNotWaitForReadAheadThatIsUnderWay) {
   EXPECT_EQ(reads_[1].traffic, Traffic::urgent);
 }
 
+TEST_F(PartitionTest, AReportIsNeverAheadOfWhatTheNextDaemonFinds) {
+  channel_.statistics.pages_read = 7;
+  Partition partition(parts_, {}, false, now_);
+  channel_.statistics.pages_read = 5;
+  EXPECT_EQ(partition.report().pages_read, 7);
+  EXPECT_EQ(channel_.statistics.pages_read, 7);
+}
+
 TEST_F(PartitionTest, AMissThatIsLeftInTheLogIsCountedAtOnceAndHedged) {
   Partition partition(parts_, {}, false, now_);
   leave_log_to_upkeep(partition);

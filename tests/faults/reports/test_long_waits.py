@@ -15,7 +15,8 @@ from local_cluster import MiB, wait_until
 from record import CLIENTS
 
 TOUCHER = """
-import ctypes, mmap, threading, time
+import ctypes, mmap, sys, threading, time
+ballast = [mmap.mmap(-1, 32 << 20, flags=mmap.MAP_PRIVATE) for _ in range(int(sys.argv[1]) // 32)]
 one, others = (mmap.mmap(-1, 32 << 20, flags=mmap.MAP_PRIVATE) for _ in range(2))
 page = ctypes.addressof(ctypes.c_char.from_buffer(one))
 def fault_on():
@@ -148,10 +149,10 @@ def spoil(rig, monkeypatch, tmp_path):
             rig.restart("host0")
 
     @contextlib.contextmanager
-    def spoiled(how):
+    def spoiled(how, ballast_mib=0):
         restart_host()
         rig.await_health()
-        program = rig.start([sys.executable, "-c", TOUCHER], limit="8M")
+        program = rig.start([sys.executable, "-c", TOUCHER, ballast_mib], limit="8M")
         order.write_text(f"{how} {program.stdout.readline()}")
         print(file=program.stdin, flush=True)
         yield restart_host
@@ -163,8 +164,9 @@ def spoil(rig, monkeypatch, tmp_path):
     return spoiled
 
 
-def test_status_is_not_ok_while_one_thread_is_never_woken(rig, spoil):
-    with spoil("forget"):
+@pytest.mark.parametrize("ballast_mib", [0, 256], ids=["one stripe", "many stripes"])
+def test_status_is_not_ok_while_one_thread_is_never_woken(rig, spoil, ballast_mib):
+    with spoil("forget", ballast_mib):
         assert "a fault that is served and does not end" in await_long_wait(rig)
 
 
