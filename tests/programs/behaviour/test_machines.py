@@ -78,7 +78,8 @@ def test_far_memory_is_never_mergeable(inherited, cluster):
     merge = "import ctypes, os, sys; ctypes.CDLL(None).prctl(67, 1, 0, 0, 0);"
     before = [sys.executable, "-c", merge + "os.execv(sys.argv[1], sys.argv[1:])"] if inherited else []
     show = ("" if inherited else merge) + "print(open('/proc/self/smaps').read())"
-    flags = re.findall("VmFlags:(.*)", execute([*before, *cluster.prefix(), sys.executable, "-c", show]).stdout)
+    flags = re.findall("VmFlags:(.*)",
+                       execute([*before, *cluster.prefix(attach="at-once"), sys.executable, "-c", show]).stdout)
     far = [line.split() for line in flags if "uw" in line.split()]
     assert far and not any("mg" in words for words in far)
     assert not inherited or any("mg" in line.split() for line in flags)

@@ -3,6 +3,8 @@
 import json
 import os
 import shutil
+import signal
+import subprocess
 import sys
 import tempfile
 
@@ -10,10 +12,10 @@ import pytest
 
 from local_cluster import BUILD, Cluster, MiB, execute, wait_until
 from test_cases import QUOTA, assert_passed, list_cases, run_cases
+from test_loaded_code import compile_c
 from test_static_children import static_program
 
 EARLY = BUILD / "tests/programs/early_behaviour"
-LATE = {"attach": None}  # The default, which the rig would replace.
 LAUNCHERS = {"sh": ["sh", "-c", '"$@"; exit', "sh"], "bash": ["bash", "-c", '"$@" | cat', "bash"],
              "python": ["/usr/bin/python3", "-Sc", "import json, subprocess, sys; subprocess.run(sys.argv[1:])"]}
 LARGE = f"heap = b'1' * {48 * MiB}; print('full', flush=True); input(); print(heap.count(b'1') >> 20)"
@@ -33,7 +35,7 @@ def run_in_top(cluster, name):
 
 @pytest.mark.parametrize("case", list_cases(program=EARLY))
 def test_case(cluster, case, tmp_path):
-    assert_passed(run_cases(case, tmp_path, cluster.prefix(limit=QUOTA, wait="spin", **LATE), EARLY))
+    assert_passed(run_cases(case, tmp_path, cluster.prefix(limit=QUOTA, wait="spin"), EARLY))
 
 
 @needs_root
@@ -46,21 +48,21 @@ def test_a_launcher_starts_what_it_can_natively(cluster, launcher, tmp_path):
     for command in ([set_uid], [with_a_ring], ["unshare", "-U", "id"], ["sh", "-c", "ulimit -v 500000; /bin/echo ran"],
                     ["grep", "-E", "Seccomp|NoNewPrivs|Threads", "/proc/self/status"],
                     ["chroot", tmp_path, "/static"], ["su", "nobody", "-s", "/bin/sh", "-c", "mount --version"]):
-        far = cluster.run([*LAUNCHERS[launcher], *command], **LATE)
+        far = cluster.run([*LAUNCHERS[launcher], *command])
         assert (far.stdout, far.stderr) == (execute(command).stdout, "") and far.stdout
 
 
 def test_sort_stays_small_for_the_buffer_with_which_it_reads_a_pipe(cluster):
     command = ["sh", "-c", "echo | sort - /proc/self/status | grep -e Seccomp: -e Threads"]
-    assert cluster.run(command, **LATE).stdout == execute(command).stdout
+    assert cluster.run(command).stdout == execute(command).stdout
 
 
 def test_a_program_with_inline_calls_is_guarded_from_its_start(cluster, tmp_path):
-    assert_passed(run_cases("EveryKindOfRing.*", tmp_path, cluster.prefix(limit=QUOTA, **LATE), QUOTA_BYTES=str(QUOTA)))
+    assert_passed(run_cases("EveryKindOfRing.*", tmp_path, cluster.prefix(limit=QUOTA), QUOTA_BYTES=str(QUOTA)))
 
 
 def test_a_scripts_large_program_has_the_runs_terms_and_outlasts_a_restart(cluster):
-    script = cluster.start([*LAUNCHERS["sh"], sys.executable, "-c", LARGE], name="nightly", limit="8M", **LATE)
+    script = cluster.start([*LAUNCHERS["sh"], sys.executable, "-c", LARGE], name="nightly", limit="8M")
     assert script.stdout.readline() == "full\n"
     [large] = cluster.partitions("nightly")
     assert large["committed_bytes"] >= 48 * MiB and large["resident_bytes"] <= 8 * MiB
@@ -75,15 +77,15 @@ def test_top_shows_what_a_static_program_keeps_local(cluster, tmp_path):
     hog = static_program(tmp_path, """
         if (argc == 1) return fork() ? pause() : execve(argv[0], (char*[]){"", "", 0}, 0);
         __builtin_memset(sbrk(40 << 20), 1, 40 << 20); write(1, "full\\n", 5); pause();""")
-    assert cluster.start(["env", hog], name="hog", **LATE).stdout.readline() == "full\n"
+    assert cluster.start(["env", hog], name="hog").stdout.readline() == "full\n"
     assert 40 * MiB <= run_in_top(cluster, "hog")["local_bytes"] < 48 * MiB
     assert "LOCAL" in cluster.cli("top", "--interval=1ms").stdout
 
 
 def test_a_small_process_keeps_its_run_open(cluster):
-    script = cluster.start(["sh", "-c", "exec 3<&0; read line <&3 &"], name="detached", **LATE)
+    script = cluster.start(["sh", "-c", "exec 3<&0; read line <&3 &"], name="detached")
     script.wait()
-    cluster.run(["true"], name="later", **LATE)
+    cluster.run(["true"], name="later")
     wait_until(lambda: not run_in_top(cluster, "later"))
     assert run_in_top(cluster, "detached")["processes"] == 1
     script.stdin.close()
@@ -98,6 +100,74 @@ def test_an_ordinary_users_script_has_no_filter_but_its_large_program_has(cluste
     with tempfile.TemporaryDirectory() as directory:  # That user may not be able to read the build.
         os.chmod(directory, 0o755)
         library = shutil.copy(BUILD / "lib/libfarfence-preload.so", directory)
-        invitation = cluster.run(["printenv", "FARFENCE_RUN"], limit="8M", **LATE).stdout.strip()
+        invitation = cluster.run(["printenv", "FARFENCE_RUN"], limit="8M").stdout.strip()
         result = execute(script, user="nobody", env={"LD_PRELOAD": library, "FARFENCE_RUN": invitation})
     assert result.stdout == execute(show.split()).stdout + "NoNewPrivs:\t1\nSeccomp:\t2\n"
+
+
+def test_sigterm_ends_a_first_threads_wait_for_the_daemon(make_cluster):
+    cluster = make_cluster()
+    script = "import threading; print(flush=True); input(); threading.Thread().start()"
+    program = cluster.spawn([*cluster.prefix(), "/usr/bin/python3", "-Sc", script], stderr=subprocess.STDOUT)
+    program.stdout.readline()
+    cluster.kill("host0")
+    print(file=program.stdin, flush=True)
+    assert "waiting for it" in program.stdout.readline()
+    program.terminate()
+    assert program.wait(30) == -signal.SIGTERM
+
+
+@needs_root
+def test_it_does_not_wait_for_a_socket_that_a_sandbox_hides(cluster):
+    sandbox = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none "$0" && exec "$@"', cluster.socket().parent]
+    result = cluster.run([*sandbox, sys.executable, "-c", LARGE], check=False, timeout=40)
+    assert result.returncode == 126 and "does a sandbox hide it" in result.stderr
+
+
+def test_what_it_starts_without_a_free_descriptor_stays_in_the_run(cluster):
+    script = """import os, resource
+resource.setrlimit(resource.RLIMIT_NOFILE, (16, 16))
+while os.open("/dev/null", os.O_RDONLY) < 15: pass
+os.execv("/bin/cat", ["cat", "/proc/self/maps"])"""
+    assert "libfarfence-preload" in cluster.run(["/usr/bin/python3", "-Sc", script]).stdout
+
+
+def test_an_exec_is_refused_where_landlock_hides_the_library(cluster):
+    script = """import ctypes, os, struct
+libc, reading = ctypes.CDLL(None), 4
+rules = libc.syscall(444, struct.pack("Q", reading), 8, 0)
+if rules < 0: raise SystemExit("no Landlock")
+for folder in "/usr", "/etc":
+    libc.syscall(445, rules, 1, struct.pack("Qi", reading, os.open(folder, os.O_PATH)), 0)
+assert libc.prctl(38, 1, 0, 0, 0) == 0 and libc.syscall(446, rules, 0) == 0
+os.execv("/bin/sh", ["sh", "-c", "/bin/true; exit"])"""
+    result = cluster.run(["/usr/bin/python3", "-Sc", script], check=False)
+    if "no Landlock" in result.stderr:
+        pytest.skip("needs Landlock")
+    assert "refusing to run a program: /bin/sh could not load" in result.stderr
+
+
+def test_its_heap_is_its_own_below_a_user_of_the_library(cluster, tmp_path):
+    job = compile_c(tmp_path / "job", """
+        #include <malloc.h>
+        #include <sys/mman.h>
+        int main(void) { return madvise(valloc(4096), 4096, MADV_DONTNEED); }""")
+    driver = f"""import ctypes, subprocess, sys
+assert ctypes.CDLL("{BUILD}/lib/libfarfence.so").farfence_attach(None) == 0
+subprocess.run(sys.argv[1:], check=True)"""
+    execute([sys.executable, "-c", driver, *cluster.prefix(), job], env=cluster.env())
+
+
+def test_a_library_that_starts_first_may_fork_and_make_a_thread(cluster, tmp_path):
+    first = compile_c(tmp_path / "first.so", """
+        #include <pthread.h>
+        #include <sys/wait.h>
+        #include <unistd.h>
+        static void* rest(void* unused) { for (;;) pause(); }
+        __attribute__((constructor)) static void start(void) {
+          if (fork() == 0) _exit(0);
+          wait(0);
+          pthread_create(&(pthread_t){0}, 0, rest, 0);
+        }""", "-shared", "-fPIC", "-Wl,-z,initfirst")
+    script = f"LD_PRELOAD=$LD_PRELOAD:{first} grep Threads /proc/self/status"
+    assert cluster.run(["sh", "-c", script]).stdout == "Threads:\t3\n"
