@@ -25,7 +25,7 @@ On Debian's 6.18.9, under QEMU, it failed 5 runs of 5 without the guard, each wi
 
 A second run of 300 hosts lost no page, but only 7 of them had 6.18.44, so that says little.
 
-**Later.** Filters can forbid `mincore`, so the page is now [moved back](foreign-filters.md#without-mincore) instead.
+**Later.** Filters can forbid `mincore`, so the page is now [moved back](foreign-filters.md#without-mincore) instead. So is every other that stays, since [a whole batch can go uncounted](bugs/uncounted-batch-is-lost.md).
 
 ## A far page that is taken
 

@@ -18,7 +18,6 @@ library alone and inline calls. `seteuid` and `setegid` were at first left out, 
 
 **Cost.** A process that has something to give up holds two more descriptors in the evictor's table, and looks at most ten times a second. `setuid` waits for another thread's memory call.
 
-**What is left.** With the library alone, or after an inline call, the thread keeps its identity for up to a second. It keeps it for good if the process also had no `/proc` when it attached.
-It does not follow a seccomp filter or Landlock rules that the program gives only its own threads.
+**What is left.** With the library alone, or after an inline call, the thread keeps its identity for up to a second. [A later report](evictor-outside-the-sandbox.md) covers sandboxes, and processes without `/proc`.
 
 **Tests.** `tests/system/test_privileges.py`.

@@ -1,4 +1,4 @@
-# With the library alone, a ring discarded far pages unseen (a limit)
+# With the library alone, a ring discarded far pages unseen (open for guard regions)
 
 **Found by** a model, when the library got [an allocator's contract](../library-contract.md), and shown again on 0.4.0. `IORING_OP_MADVISE` succeeded. Absent pages then came back with
 their old contents, and resident ones raised `SIGBUS`. It breaks the contract's first rule.
@@ -41,6 +41,15 @@ The two races could be narrowed, by reading reports into memory that outlasts th
 | Refuse every ring | Rings may read and write far memory, so programs that follow the manual would stop working, and so would their children |
 | Lock the arena on fault, which makes the advice fail | It needs 256 GiB of `RLIMIT_MEMLOCK` |
 
+A second attempt tried each remaining means on Linux 7.3:
+
+| Means | Outcome |
+|---|---|
+| `mseal` | The ring's guard is still installed |
+| A lock on fault | The guard fails with `EINVAL`. But only root could lock the arena, and an ordinary user's program would be no safer |
+| `IORING_REGISTER_RESTRICTIONS` for the task | `EINVAL` |
+| The `gu` flag in `/proc/PID/smaps`, which outlasts the guard | It shows. But it would have to be read before each page is mapped, and that file walks all the page tables |
+
 Under `farfence run --heap local` the operation fails with `EACCES`.
 
-**Tests.** `test_with_the_library_alone_a_discard_by_ring_gives_no_old_contents`. It demands the kill and its message. One that demanded an error went when this became a limit: it had never passed, and as an expected failure it held only that same kill.
+**Tests.** `test_with_the_library_alone_a_discard_by_ring_gives_no_old_contents`. It demands the kill and its message. One that demanded an error went when this became a limit: it had never passed, and as an expected failure it held only that same kill. `test_nor_does_a_guard_region_by_ring` is expected to fail.

@@ -126,3 +126,6 @@ add_executable(sigbus_handler behaviour/sigbus_handler.cpp)
 add_executable(linked_sigbus_handler behaviour/sigbus_handler.cpp behaviour/support/linked.cpp)
 target_link_libraries(linked_sigbus_handler PRIVATE behaviour_support farfence)
 target_link_options(linked_sigbus_handler PRIVATE LINKER:--wrap=mmap)
+
+add_executable(least_filter behaviour/least_filter.cpp)
+target_link_libraries(least_filter PRIVATE behaviour_support)

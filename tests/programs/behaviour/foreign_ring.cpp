@@ -1,5 +1,6 @@
 // Discards far memory through a ring that farfence did not set up, and prints what came of it.
-// The argument is its descriptor in the parent. Without one it makes its own.
+// The argument is its descriptor in the parent. Without one it makes its own, and with `guard` it
+// also discards by a guard region that comes and goes.
 #include <liburing.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -8,6 +9,7 @@
 #include <cstring>
 #include <string>
 
+#include "base/linux.h"
 #include "farfence.h"
 #include "support/memory.h"
 
@@ -22,16 +24,20 @@ long take_parents_ring(io_uring& ring, int descriptor) {
   return io_uring_queue_mmap(static_cast<int>(taken), &parameters, &ring);
 }
 
-long discard(io_uring& ring, Bytes bytes) {
-  io_uring_prep_madvise(io_uring_get_sqe(&ring), bytes.data(), static_cast<off_t>(bytes.size()),
-                        MADV_DONTNEED);
+long advise(io_uring& ring, Bytes bytes, int advice) {
+  io_uring_prep_madvise(io_uring_get_sqe(&ring), bytes.data(), static_cast<off_t>(bytes.size()), advice);
   if (const int result = io_uring_submit(&ring); result < 0) return result;
   io_uring_cqe* completion = nullptr;
   must(io_uring_wait_cqe(&ring, &completion));
   return completion->res;
 }
 
-const char* outcome(const char* descriptor) {
+long discard_by_guard(io_uring& ring, Bytes bytes) {
+  const long result = advise(ring, bytes, farfence::kernel::kMadvGuardInstall);
+  return result < 0 ? result : advise(ring, bytes, farfence::kernel::kMadvGuardRemove);
+}
+
+const char* outcome(const char* descriptor, bool by_guard) {
   constexpr farfence_options kOptions{.limit_bytes = 8 * kMiB};
   if (farfence_attach(&kOptions) != FARFENCE_OK) return farfence_attach_failure();
   void* address = nullptr;
@@ -42,12 +48,17 @@ const char* outcome(const char* descriptor) {
   io_uring ring{};
   long result = descriptor != nullptr ? take_parents_ring(ring, std::stoi(descriptor))
                                       : io_uring_queue_init(4, &ring, 0);
-  if (result == 0) result = discard(ring, bytes);
-  if (!mismatch(bytes, result == 0 ? kZeros : 1).empty()) return "wrong bytes";
+  const Bytes discarded = by_guard ? pages(bytes, 4096, 1) : bytes;
+  while (by_guard && resident_pages(discarded) != 0) fill(pages(bytes, 0, 4096), 1);
+  if (result == 0) result = by_guard ? discard_by_guard(ring, discarded) : advise(ring, bytes, MADV_DONTNEED);
+  if (!mismatch(discarded, result == 0 ? kZeros : 1).empty()) return "wrong bytes";
   return strerror(static_cast<int>(-result));
 }
 
 }  // namespace
 }  // namespace behaviour
 
-int main(int /*argc*/, char** argv) { puts(behaviour::outcome(argv[1])); }
+int main(int /*argc*/, char** argv) {
+  const bool by_guard = argv[1] != nullptr && std::string_view(argv[1]) == "guard";
+  puts(behaviour::outcome(by_guard ? nullptr : argv[1], by_guard));
+}

@@ -42,3 +42,11 @@ def test_with_the_library_alone_a_discard_by_ring_gives_no_old_contents(cluster)
     outcome = execute([PROGRAM], env=cluster.env(), check=False)
     assert (outcome.returncode, outcome.stdout) == (-signal.SIGKILL, "")
     assert "discarded far memory through io_uring" in outcome.stderr
+
+
+@pytest.mark.known_bug("ring-madvise", shows="wrong bytes")
+def test_nor_does_a_guard_region_by_ring(cluster):
+    outcome = execute([PROGRAM, "guard"], env=cluster.env(), check=False)
+    if outcome.stdout == "Invalid argument\n":
+        pytest.skip("this kernel has no guard regions")
+    assert outcome.stdout in ("Success\n", "Permission denied\n") or "io_uring" in outcome.stderr, outcome.stdout

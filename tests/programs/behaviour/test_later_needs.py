@@ -23,3 +23,16 @@ def test_under_a_filter_a_process_has_its_aio_request_before_any_page_leaves(clu
 def test_if_they_are_used_up_already_the_start_fails_with_that_cause(cluster):
     result = execute([*faking(IO_SETUP, error=errno.EAGAIN), *cluster.prefix(attach="at-once"), "true"], check=False)
     assert result.returncode != 0 and "fs.aio-max-nr" in result.stderr
+
+
+def killed(**how):
+    return pytest.mark.known_bug("manuals-filter-kills", shows="gave -31", **how)
+
+
+@pytest.mark.parametrize("step, terms", [
+    pytest.param("thread", {}, marks=killed()),
+    pytest.param("refusal", {}, marks=killed()),
+    pytest.param("misses", {"reserve": "8M", "limit": "8M"}, marks=killed(depends_on_timing=True)),
+])
+def test_a_filter_that_allows_what_the_manual_asks(cluster, step, terms):
+    execute(["prlimit", "--core=0", *cluster.prefix(**terms), BUILD / "tests/programs/least_filter", step])
