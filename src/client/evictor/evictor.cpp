@@ -13,6 +13,7 @@
 #include "client/evictor/later_calls.h"
 #include "client/evictor/sigbus_guard.h"
 #include "client/os/kernel_files.h"
+#include "client/os/libc_names.h"
 #include "client/traps/call_filter.h"
 
 namespace farfence::client {
@@ -61,7 +62,7 @@ MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_addres
   phase_ = joining;
   clone_flags_ = Assistants::kCloneFlags | flag_for_tracers();
   const auto entry = [](void* self) { return static_cast<Evictor*>(self)->run(); };
-  if (clone(entry, stack_.end(), clone_flags_, this, nullptr, nullptr, &phase_) < 0) {
+  if (libcs_clone(entry, stack_.end(), clone_flags_, this, nullptr, nullptr, &phase_) < 0) {
     return kernel_failure("start the evictor thread", -errno);
   }
   while (phase_ == joining) sleep_while(phase_, joining);

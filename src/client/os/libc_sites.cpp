@@ -1,6 +1,5 @@
 #include "client/os/libc_sites.h"
 
-#include <gnu/libc-version.h>
 #include <link.h>
 
 #include <bitset>
@@ -8,7 +7,8 @@
 
 #include "client/os/byte_pairs.h"
 #include "client/os/instructions.h"
-#include "client/os/kernel.h"
+#include "client/os/libc_names.h"
+#include "client/os/pages.h"
 
 namespace farfence::client {
 namespace {
@@ -17,6 +17,7 @@ constexpr int kRax = 0;
 constexpr int kRsi = 6;
 constexpr int kMemory = 16;  // As if it were a register.
 constexpr int kNoCall = -1;
+constexpr uint8_t kBreakpoint = 0xcc;
 
 // Leaves out the very ends, so that the bytes around a place may be read.
 Code without_margins(Code code) {
@@ -224,6 +225,26 @@ struct [[gnu::packed]] UnwindingEntry {
   uint32_t bytes;
 };
 
+Code segment_holding(const dl_phdr_info& object, uintptr_t address) {
+  for (const ElfW(Phdr) & segment : std::span(object.dlpi_phdr, object.dlpi_phnum)) {
+    const uintptr_t start = object.dlpi_addr + segment.p_vaddr;
+    if (segment.p_type == PT_LOAD && address - start < segment.p_memsz)
+      return {reinterpret_cast<uint8_t*>(start), segment.p_memsz};
+  }
+  return {};
+}
+
+bool lies_in(Code segment, std::span<const uint8_t> bytes) {
+  return bytes.data() >= segment.data() && std::to_address(bytes.end()) <= std::to_address(segment.end());
+}
+
+// Or else null.
+template <typename Record>
+const Record* readable_in(Code segment, const uint8_t* address) {
+  const auto* record = reinterpret_cast<const Record*>(address);
+  return lies_in(segment, {address, sizeof(Record)}) && is_readable_whole(record) ? record : nullptr;
+}
+
 }  // namespace
 
 bool Sites::add(Site site) {
@@ -233,17 +254,18 @@ bool Sites::add(Site site) {
 }
 
 LoadedCode LoadedCode::in_object(const dl_phdr_info& object, uintptr_t address) {
-  LoadedCode found;
-  for (const ElfW(Phdr) & segment : std::span(object.dlpi_phdr, object.dlpi_phnum)) {
-    const uintptr_t start = object.dlpi_addr + segment.p_vaddr;
-    if (segment.p_type == PT_GNU_EH_FRAME) found.origin = reinterpret_cast<uint8_t*>(start);
-    if (segment.p_type == PT_LOAD && address - start < segment.p_memsz)
-      found.code = {reinterpret_cast<uint8_t*>(start), segment.p_memsz};
-  }
-  if (found.code.empty()) return {};
-  const auto* header = reinterpret_cast<const UnwindingHeader*>(found.origin);
-  if (header != nullptr && header->encodings == UnwindingHeader::kUsualEncodings)
-    found.functions = {reinterpret_cast<const Function*>(header + 1), header->count};
+  LoadedCode found{.code = segment_holding(object, address)};
+  const std::span segments(object.dlpi_phdr, object.dlpi_phnum);
+  const auto table = std::ranges::find(segments, PT_GNU_EH_FRAME, &ElfW(Phdr)::p_type);
+  if (found.code.empty() || table == segments.end()) return found;
+
+  found.origin = reinterpret_cast<uint8_t*>(object.dlpi_addr + table->p_vaddr);
+  found.tables = segment_holding(object, object.dlpi_addr + table->p_vaddr);
+  const auto* header = readable_in<UnwindingHeader>(found.tables, found.origin);
+  if (header == nullptr || header->encodings != UnwindingHeader::kUsualEncodings) return found;
+  const Code index(found.origin + sizeof *header, header->count * sizeof(Function));
+  if (lies_in(found.tables, index) && are_readable(index))
+    found.functions = {reinterpret_cast<const Function*>(index.data()), header->count};
   return found;
 }
 
@@ -257,11 +279,11 @@ LoadedCode LoadedCode::holding(uintptr_t address) {
     found = in_object(*object, wanted);
     return found.code.empty() ? 0 : 1;
   };
-  dl_iterate_phdr(look_in_object, &search);
+  for_each_object(look_in_object, &search);
   return search.found;
 }
 
-LoadedCode LoadedCode::of_libc() { return holding(reinterpret_cast<uintptr_t>(&gnu_get_libc_version)); }
+LoadedCode LoadedCode::of_libc() { return holding(reinterpret_cast<uintptr_t>(find_in_libc("fork"))); }
 LoadedCode LoadedCode::of_loader() { return holding(_r_debug.r_brk); }
 
 // Only a function whose bounds are recorded, and which decodes to its very end, is trusted to hold no data.
@@ -270,9 +292,10 @@ bool LoadedCode::is_in_other_instruction(const uint8_t* address) const {
   if (next == functions.begin()) return false;
   uint8_t* at = origin + std::prev(next)->start;
   const uint8_t* record = origin + std::prev(next)->unwinding;
-  const auto& entry = *reinterpret_cast<const UnwindingEntry*>(record);
-  const uint8_t* end = at + entry.bytes;
-  if (record + offsetof(UnwindingEntry, start) + entry.start != at || address >= end || at < code.data() ||
+  const auto* entry = readable_in<UnwindingEntry>(tables, record);
+  if (entry == nullptr) return false;
+  const uint8_t* end = at + entry->bytes;
+  if (record + offsetof(UnwindingEntry, start) + entry->start != at || address >= end || at < code.data() ||
       end > std::to_address(without_margins(code).end()))
     return false;
   while (at < end) {
@@ -281,6 +304,26 @@ bool LoadedCode::is_in_other_instruction(const uint8_t* address) const {
     at = instruction->end;
   }
   return at == end;
+}
+
+std::string_view LoadedCode::notes_with(std::string_view bytes) const {
+  struct Search {
+    uintptr_t address;
+    std::string_view bytes;
+    std::string_view found;
+  } search{reinterpret_cast<uintptr_t>(code.data()), bytes, {}};
+  const auto look_in_object = [](dl_phdr_info* object, size_t, void* state) {
+    auto& [address, wanted, found] = *static_cast<Search*>(state);
+    if (segment_holding(*object, address).empty()) return 0;
+    for (const ElfW(Phdr) & segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+      const std::string_view notes(reinterpret_cast<const char*>(object->dlpi_addr + segment.p_vaddr),
+                                   segment.p_memsz);
+      if (segment.p_type == PT_NOTE && !std::ranges::search(notes, wanted).empty()) found = notes;
+    }
+    return 1;
+  };
+  for_each_object(look_in_object, &search);
+  return search.found;
 }
 
 Code LoadedCode::function_at(const uint8_t* address) const {
@@ -298,6 +341,26 @@ bool find_calls(const LoadedCode& libc, std::span<const int> numbers, Sites& sit
     function = libc.function_at(at);
     return !may_have_wanted_call(function, wanted) || CallFinder(function, wanted).find(sites);
   });
+}
+
+bool has_breakpoint(const Site& site) {
+  for (uint8_t* at = site.displaced.data(); at < std::to_address(site.displaced.end());) {
+    const std::optional<Instruction> next = decode(at);
+    if (!next || next->is(kBreakpoint)) return true;
+    at = next->end;
+  }
+  return false;
+}
+
+Site entry_of(void* function) {
+  auto* const start = static_cast<uint8_t*>(function);
+  uint8_t* end = start;
+  while (end < start + Site::kLeastBytes) {
+    const std::optional<Instruction> next = decode(end);
+    if (!next || next->jump != Instruction::Jump::none || next->is(kBreakpoint)) return {};
+    end = next->end;
+  }
+  return {{start, end}};
 }
 
 bool find_pending_stores(const LoadedCode& libc, Sites& sites) {
