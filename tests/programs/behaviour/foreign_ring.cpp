@@ -29,7 +29,9 @@ long advise(io_uring& ring, Bytes bytes, int advice) {
   if (const int result = io_uring_submit(&ring); result < 0) return result;
   io_uring_cqe* completion = nullptr;
   must(io_uring_wait_cqe(&ring, &completion));
-  return completion->res;
+  const int result = completion->res;
+  io_uring_cqe_seen(&ring, completion);
+  return result;
 }
 
 long discard_by_guard(io_uring& ring, Bytes bytes) {
