@@ -52,8 +52,8 @@ bool Store::shrink() {
   {
     const std::lock_guard no_grants(granting_);
     const std::lock_guard lock(catalog_mutex_);
-    const uint32_t least =
-        std::clamp<uint32_t>(size_, slots_ - std::min<uint32_t>(slots_, kSlotsAtOnce), slots_);
+    const uint32_t least = std::clamp<uint32_t>(std::max<uint32_t>(size_, catalog_.room_taken()),
+                                                slots_ - std::min<uint32_t>(slots_, kSlotsAtOnce), slots_);
     left = pool_.shrink_towards(catalog_.slots_for_records(least));
     catalog_.set_slots(left);
     shrunk = slots_.exchange(left) != left;
@@ -88,7 +88,7 @@ void Store::move_body_down(const CopyKey& key, uint32_t end) {
     const std::lock_guard lock(catalog_mutex_);
     ++old_body->copies;
   }
-  body->fill_from(*old_body);
+  copy_body(*old_body, *body);
   const std::lock_guard lock(catalog_mutex_);
   --old_body->copies;
   const auto* copy = catalog_.find(key);

@@ -69,6 +69,8 @@ ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), f
       }
       states()[extent].copies[slot] = {
           .ref = copy, .granted = true, .complete = false, .doubted = stored.written, .all_unread = true};
+      if (stored.written && ((stored.suspect_copies >> slot & 1) != 0 || view_[copy.donor].forged))
+        suspect_forgery(extent, copy.id);
       restored.push_back(copy);
     }
     note_change(extent);
@@ -455,6 +457,7 @@ void ExtentMap::add(Extent extent, CopyRef copy, bool unchecked) {
 CopyRef ExtentMap::vacate(Extent extent, wire::CopyId id) {
   const size_t slot = slot_of(extent, id);
   const CopyRef copy = record_.extents[extent].copies.at(slot).exchange({});
+  set_forgery(extent, slot, Forgery::none);
   states()[extent].copies[slot] = {};
   groups_.count_copy(extent, copy.donor, -1);
   unread_.erase({extent, id});
@@ -552,16 +555,21 @@ void ExtentMap::note_read(Extent extent, wire::CopyId id, const PageSet& pages) 
   if (left.any()) note_unread(extent, id, left);
 }
 
+void ExtentMap::set_forgery(Extent extent, size_t slot, Forgery forgery) {
+  states()[extent].copies.at(slot).forgery = forgery;
+  std::atomic<uint8_t>& recorded = record_.extents[extent].suspect_copies;
+  recorded = std::bitset<kMaxCopies>(recorded).set(slot, forgery != Forgery::none).to_ulong();
+}
+
 void ExtentMap::suspect_forgery(Extent extent, wire::CopyId id) {
-  Forgery& forgery = states()[extent].copies.at(slot_of(extent, id)).forgery;
-  if (forgery != Forgery::none) return;
-  forgery = Forgery::suspected;
+  if (find(extent, id)->forgery != Forgery::none) return;
+  set_forgery(extent, slot_of(extent, id), Forgery::suspected);
   note_unread(extent, id);
   set_complete(extent, id, false);
 }
 
 void ExtentMap::judge_forgery(Extent extent, wire::CopyId id, bool unmended) {
-  states()[extent].copies.at(slot_of(extent, id)).forgery = unmended ? Forgery::lasting : Forgery::none;
+  set_forgery(extent, slot_of(extent, id), unmended ? Forgery::lasting : Forgery::none);
   note_change(extent);
 }
 
@@ -605,7 +613,20 @@ std::optional<Extent> ExtentMap::take_changed() {
 
 ExtentTotals ExtentMap::totals() const {
   ExtentTotals totals = totals_;
-  if (!walks_.empty()) totals.unchecked = totals.committed;  // The other counts may be behind.
+  if (walks_.empty()) return totals;
+  totals.unchecked = totals.committed;  // The other counts may be behind.
+  const auto is_in_doubt = [&](DonorIndex donor) {
+    return donor != kMaxDonors && std::ranges::any_of(walks_, [&](const Walk& walk) {
+             const DonorView& was = walk.before[donor];
+             return was.generation != view_[donor].generation || was.forged != view_[donor].forged;
+           });
+  };
+  for (const auto& [before, count] : std::exchange(totals.by_holders, {})) {
+    DonorSet holders = before;
+    std::ranges::replace_if(holders, is_in_doubt, DonorIndex{kMaxDonors});
+    std::ranges::sort(holders);
+    totals.by_holders[holders] += count;
+  }
   return totals;
 }
 
@@ -614,13 +635,14 @@ ExtentMap::Exposure ExtentMap::exposure_of(Extent extent) const {
   exposure.shared = exposure.committed && shared(extent);
   exposure.unchecked = exposure.committed && std::ranges::any_of(copies_up(extent), &Copy::unchecked);
   if (exposure.committed) exposure.donors = donors_of(extent);
+  if (exposure.committed) exposure.holders = holders_of(extent);
   exposure.missing_third = exposure.committed && wanted() > kLeastCopies && !whole(extent);
   if (exposure.committed && wanted() > kLeastCopies && !exposure.single) {
     const auto is_away = [&](const Copy& copy) { return !view_[copy.donor()].up(); };
     exposure.out_of_reach =
         std::ranges::count_if(copies(extent), is_away) + std::ranges::count_if(spares(extent), is_away);
   }
-  if (!exposure.single) return exposure;
+  if (!exposure.single && !exposure.unchecked) return exposure;
   exposure.sourceless = std::ranges::none_of(copies_up(extent), &Copy::complete);
   const Copies held = copies(extent);
   for (const Copy& copy : held) {
@@ -645,7 +667,18 @@ DonorSet ExtentMap::donors_of(Extent extent) const {
   return donors;
 }
 
+DonorSet ExtentMap::holders_of(Extent extent) const {
+  DonorSet holders;
+  std::ranges::transform(states()[extent].copies, holders.begin(), [](const Copy& copy) {
+    return copy.checked() ? copy.donor() : DonorIndex{kMaxDonors};
+  });
+  std::ranges::sort(holders);
+  return holders;
+}
+
 void ExtentMap::count(const Exposure& exposure, int sign) {
+  if (exposure.committed && (totals_.by_holders[exposure.holders] += sign) == 0)
+    totals_.by_holders.erase(exposure.holders);
   if (exposure.committed && (totals_.by_donors[exposure.donors] += sign) == 0)
     totals_.by_donors.erase(exposure.donors);
   totals_.committed += exposure.committed ? sign : 0;
