@@ -319,6 +319,9 @@ struct Channel {
   alignas(kPartBytes) Mailbox mailbox;
   alignas(kPartBytes) Drops drops;
   alignas(kPartBytes) Holds holds;
+  // By the process, for a parent's fork_end: the kernel may write here without waiting for a fault, so no
+  // page here may be write-protected.
+  alignas(64) std::array<PageRange, 32> staying_at_fork;
   alignas(kPartBytes) Pause pause;
   alignas(kPartBytes) Removals removals;
   alignas(kPartBytes) Hints hints;

@@ -1,4 +1,4 @@
-"""A child of fork lives, in circumstances where it would natively."""
+"""Both sides of a fork live, in circumstances where they would natively."""
 
 import os
 import signal
@@ -6,6 +6,7 @@ import sys
 import time
 from pathlib import Path
 
+from cgroups import MemoryCgroup, made_or_skipped
 from local_cluster import execute, wait_until
 
 FROM_A_SMALL_STACK = """
@@ -24,6 +25,33 @@ int main(void) {
   return pthread_attr_init(&attributes) || pthread_attr_setstacksize(&attributes, 16384) ||
          pthread_create(&thread, &attributes, work, 0) || pthread_join(thread, 0) || status;
 }"""
+# Prints whether two changed pages are write-protected after a fork. A thread waits for a mutex on the first.
+BESIDE_A_WAITING_THREAD = """
+#include <fcntl.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+static int is_protected(void* address) {
+  unsigned long entry = 0;
+  pread(open("/proc/self/pagemap", O_RDONLY), &entry, 8, (unsigned long)address / 4096 * 8);
+  return entry >> 57 & 1;
+}
+static void* lock(void* mutex) { return (void*)(long)pthread_mutex_lock(mutex); }
+int main(void) {
+  char* heap = memset(malloc(48 << 20), 1, 48 << 20);
+  pthread_mutex_t* mutex = (void*)(heap + (24 << 20));
+  pthread_mutexattr_t kind;
+  pthread_mutexattr_init(&kind);
+  pthread_mutexattr_setprotocol(&kind, PTHREAD_PRIO_INHERIT);
+  pthread_mutex_init(mutex, &kind);
+  lock(mutex);
+  pthread_create(&(pthread_t){0}, 0, lock, mutex);
+  while (*(volatile int*)mutex > 0) usleep(1000);
+  if (fork() == 0) pause();
+  printf("%d %d\\n", is_protected(mutex), is_protected(heap + (47 << 20)));
+}"""
 UNTIL_TOLD = """
 import os, select
 heap = bytes(16 << 20)
@@ -37,6 +65,17 @@ print("done")
 def test_from_the_smallest_stack(cluster, tmp_path):
     execute(["gcc", "-o", tmp_path / "program", "-Wl,-z,now", "-xc", "-"], input=FROM_A_SMALL_STACK)
     cluster.run([tmp_path / "program"])
+
+
+def test_in_a_cgroup_the_kernel_can_still_write_to_a_contended_mutex(make_cluster, tmp_path):
+    """Or else it gives EFAULT, and glibc aborts the parent."""
+    execute(["gcc", "-o", tmp_path / "program", "-xc", "-"], input=BESIDE_A_WAITING_THREAD)
+    cluster = make_cluster(cache="256M", donor_size="1G")
+    with made_or_skipped(MemoryCgroup, 90) as cgroup:
+        program = cluster.spawn([*cluster.prefix(), tmp_path / "program"], preexec_fn=cgroup.enter)
+        answer = program.stdout.readline()
+        os.killpg(program.pid, signal.SIGKILL)
+    assert answer == "0 1\n"
 
 
 def test_when_its_job_is_stopped_and_continued_while_the_daemon_is_away(cluster):

@@ -13,19 +13,15 @@ def test_a_breakpoint_may_lie_in_code_that_farfences_thread_runs(cluster):
     assert "exited normally" in execute([*debugger, "--args", *cluster.prefix(attach="at-once"), "true"]).stdout
 
 
-def debugged(cluster, function):
-    debugger = gdb("handle SIGSYS nostop noprint pass", "set breakpoint pending on", f"tbreak {function}", "run", "continue")
-    result = execute([*debugger, "--args", *cluster.prefix(), "bash", "-c", "(true); exit"], check=False)
-    return result.stdout + result.stderr
-
-
 def test_a_breakpoint_may_lie_on_a_function_that_farfence_replaces(cluster):
-    output = debugged(cluster, "fork")
-    assert "hit Temporary breakpoint" in output and "exited normally" in output
+    debugger = gdb("handle SIGSYS nostop noprint pass", "set breakpoint pending on", "tbreak fork", "run", "continue")
+    output = execute([*debugger, "--args", *cluster.prefix(), "bash", "-c", "(true); exit"]).stdout
+    assert "Temporary breakpoint 1, " in output and "exited normally" in output
 
 
 def test_one_on_a_call_that_must_be_diverted_is_refused_with_the_cause(cluster):
-    output = cluster.run([*gdb("set breakpoint pending on", "break mremap", "run"), "true"], check=False).stderr
+    debugger = gdb("set breakpoint pending on", "break munmap if $rsp == 0", "run")
+    output = cluster.run([*debugger, "true"], check=False).stderr
     assert "farfence: a breakpoint lies on" in output
 
 

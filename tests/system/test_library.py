@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import BUILD, ROOT, execute, wait_until
+from polling_cluster import PollingCluster
 
 LIBRARY = BUILD / "lib" / "libfarfence.so"
 CASES = [".".join(case) for source in sorted((ROOT / "tests/system/library").glob("*.cpp"))
@@ -271,8 +272,10 @@ library.farfence_discard(address, ctypes.c_size_t(size))
     assert program.wait(timeout=10) == -signal.SIGTERM
 
 
-def test_a_fetch_stops_spinning_once_pages_fail_to_come(cluster):
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_a_fetch_stops_spinning_once_pages_fail_to_come(make_cluster):
     """An uncommitted page never does. To spin for each of these batches would take ten seconds."""
+    cluster = make_cluster(PollingCluster, cache="64M", donor_size="1G")
     execute(python("""
 import time
 never = ctypes.c_void_p()

@@ -25,6 +25,7 @@ struct alignas(64) Moves {
 
 constinit std::array<Moves, channel::kEvictors> by_evictor;
 alignas(64) constinit std::atomic<PageRange> changing;
+constinit Word is_listed = 0;
 
 constexpr timespec kOneMove{.tv_sec = 0, .tv_nsec = 20'000};
 
@@ -61,6 +62,7 @@ bool overlap(PageRange one, PageRange other) { return one.first < other.end() &&
 void make_page_stay(Page page) {
   if (count_of(page) == nullptr) make_table_for(page);
   ++*count_of(page);
+  while (is_listed != 0) sleep_while(is_listed, 1);
   for (const Moves& moves : by_evictor) {
     while (moves.departing.load().contains(page)) sys(SYS_nanosleep, &kOneMove, nullptr);
   }
@@ -70,6 +72,22 @@ void make_page_stay(Page page) {
 void let_page_go(Page page) {
   if (stays(page)) --*count_of(page);
 }
+
+StayingList::StayingList(std::span<PageRange> ranges) {
+  is_listed = 1;
+  std::ranges::fill(ranges, PageRange{});
+  auto last = ranges.begin();
+  for (Page first = 0; first < kArenaPages; first += kTablePages) {
+    if (count_of(first) == nullptr) continue;
+    for (Page page = first; page < first + kTablePages; ++page) {
+      if (!stays(page)) continue;
+      if (last->count != 0 && last->end() != page && last + 1 != ranges.end()) ++last;
+      *last = covering(*last, {page, 1});
+    }
+  }
+}
+
+StayingList::~StayingList() { publish(is_listed, 0); }
 
 MappingChange::MappingChange(PageRange pages) {
   changing = pages;

@@ -4,6 +4,8 @@
 // protected, and a dirty one leaves only by a move. In a child of fork, none of its parent's stay.
 #pragma once
 
+#include <span>
+
 #include "base/geometry.h"
 
 namespace farfence::client {
@@ -11,6 +13,15 @@ namespace farfence::client {
 // For any thread, without a mutex. Calls nest. The first returns once no move of the page is under way.
 void make_page_stay(Page page);
 void let_page_go(Page page);
+
+// Lists the pages that stay, and while it lives no others begin to. The last range covers all that do not
+// fit. Used under the host link's mutex.
+class StayingList {
+ public:
+  explicit StayingList(std::span<PageRange> ranges);
+  ~StayingList();
+  StayingList(const StayingList&) = delete;
+};
 
 // For the length of a call that protects or locks pages, under the host link's mutex. The kernel would not
 // move a page back to such a place. So this waits until none may have to return, and lets no more leave.

@@ -10,6 +10,7 @@
 #include <mutex>
 #include <new>
 
+#include "client/evictor/staying_pages.h"
 #include "client/os/kernel_files.h"
 #include "client/os/pages.h"
 #include "client/preload/cold_ranges.h"
@@ -158,6 +159,7 @@ void dirty_own_words(const Arena& arena, const Arguments& arguments) {
 void end_fork(HostLink& host) {
   host.evictor.channel().holds.forking = false;
   Hold::wake_waiters(host.evictor);
+  const StayingList staying(host.evictor.channel().staying_at_fork);
   host.call(channel::Call::fork_end);
 }
 

@@ -26,17 +26,22 @@ void ration_copies(Context& context) {
   if (table.mapped() <= context.frames.loose_copies() || context.frames.has_room_to_copy(table.mapped()))
     return;
   context.rations_copies.set(true);
-  // One call protects many runs, and what lies between them. So no page there may be on its way in or out.
+  // One call protects many runs, and what lies between them. So no page there may be on its way in or out, or
+  // have to stay writable.
   std::vector<ResidentRun> runs;
   const auto guard = [&] {
     table.inherited.guard_parent(context.channel, std::exchange(runs, {}), context.space);
   };
+  std::vector<PageRange> staying;
+  std::ranges::remove_copy(context.channel.staying_at_fork, std::back_inserter(staying), 0U,
+                           &PageRange::count);
   for (const Extent extent : context.map.open_extents()) {
     for (Page page = first_page_of(extent); table.holds_any(extent) && page < first_page_of(extent + 1);
          ++page) {
       const PageState state = table.state(page);
-      if (is_mapped_dirty(state)) append_resident(runs, page, /*dirty=*/true);
-      if (is_in_call(state) || state == PageState::moving) guard();
+      const bool stays = std::ranges::any_of(staying, [&](PageRange pages) { return pages.contains(page); });
+      if (is_mapped_dirty(state) && !stays) append_resident(runs, page, /*dirty=*/true);
+      if (stays || is_in_call(state) || state == PageState::moving) guard();
     }
   }
   guard();
