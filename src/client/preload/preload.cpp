@@ -37,6 +37,7 @@ constinit bool heap_is_far = false;
 constinit bool is_small = false;
 constinit EarlyMemory early_memory;
 constinit ProgramBreak program_break;
+constinit NativeBreak native_break;
 constinit ZeroedPurges zeroed_purges;
 constinit std::add_pointer_t<int(size_t)> libcs_malloc_trim = nullptr;
 constinit std::add_pointer_t<int()> libcs_fork = nullptr;
@@ -89,6 +90,13 @@ std::optional<long> refuse_missing_feature(const SystemCall& call) {
   return std::nullopt;
 }
 
+// For a heap that is far, or will be.
+std::optional<long> serve_what_cannot_be_far(const SystemCall& call) {
+  if (call.number != SYS_brk) return refuse_missing_feature(call);
+  return native_break.serve(call, early_memory.bottom_of_break(),
+                            is_small ? early_memory.break_bytes() : program_break.bytes());
+}
+
 // No handler may attach the process halfway through, but one may have done so just before.
 std::optional<long> serve_early_memory(const SystemCall& call) {
   if (is_from_loader(call) || !early_memory.is_concerned_with(call)) return std::nullopt;
@@ -99,8 +107,8 @@ std::optional<long> serve_early_memory(const SystemCall& call) {
 }
 
 std::optional<long> serve(Attachment& attachment, SystemCall& call) {
-  if (const auto refusal = is_small || heap_is_far ? refuse_missing_feature(call) : std::nullopt)
-    return refusal;
+  if (const auto result = is_small || heap_is_far ? serve_what_cannot_be_far(call) : std::nullopt)
+    return result;
   attach_if_needed_for(call);
   if (const std::optional<long> result = is_small ? serve_early_memory(call) : std::nullopt) return result;
   if (!is_small && !admit_new_code(call)) return -EPERM;
@@ -188,6 +196,7 @@ void make_heap_far(Attachment& attachment) {
 }
 
 void start_heap(bool misses_functions) {
+  native_break.find();
   early_memory.choose_place();
   is_small = true;
   if (runs_invitation.hello.spec.attaches_late == 0 || misses_functions || !may_start_small()) attach_now();
