@@ -108,7 +108,27 @@ Code from outside the kernel's source shows in `/proc/sys/kernel/tainted`, and t
 **Cost.** One more read of `/proc` for each batch of dirty pages. With the test on, a scan that rewrites 512 MiB under a limit of 64 MiB ran at 0.36, 0.52, 0.56 and 0.40 GiB/s, against 0.51, 0.99, 1.32 and 0.56 with it off,
 in turn, on 32 cores with a load of 54. The taint was imitated. Hosts with NVIDIA's driver or any DKMS module now pay that.
 
+## Testing always
+
+No sign can show a holder that a later kernel adds, and a pipe after `vmsplice` showed none. A right answer goes before speed, so the signs are gone, and every batch of dirty pages is tested.
+The wait for writes to `/proc/PID/mem` went too, since the test finds those. It now also [allows for swap](bugs/swap-hides-a-held-page.md).
+
+| Instead | Why not |
+|---|---|
+| Test on every kernel but the one that we read | It misses patched kernels and the pipe, and keeps all the signs for one kernel |
+| `MADV_FREE`, copy, `MADV_PAGEOUT`, and keep what remains, as reclaim itself would | Not built. It interrupts no other CPU, but reclaim could drop a page before the copy |
+
+**Cost.** Three runs each in turn, on 20 cores with a load of 60, which hides much. The test was turned on by an imitated taint.
+
+| | Skipped | Always |
+|---|--:|--:|
+| Rewriting scan of 256 MiB, GiB/s | 0.70, 0.93, 0.51 | 0.76, 0.47, 0.46 |
+| Random accesses, half of them writes: thousand misses a second | 16.9, 18.0, 21.1 | 14.9, 19.3, 14.0 |
+| Their p99, µs | 260, 223, 164 | 336, 201, 352 |
+
+A program that [forbids itself `mbind`](bugs/mbind-forbidden-later.md), against the manual, is now killed on every host. Changed pages in pipes and zero-copy sends count as pinned.
+
 ## What is untested
 
-No Ceph or Lustre server was at hand, nor a program that uses kernel TLS or ublk, so those signs are tested on imitations. So are those of VMCI, KVM and foreign modules. A holder that a later kernel adds to its own source would still lose its read. The real cure is in the kernel,
-which is turning these references into pins one by one.
+No Ceph or Lustre server was at hand, nor a program that uses kernel TLS or ublk. A pipe stands for them.
+The test passes over a page that `fork` has shared. Linux itself loses such a read if either side writes to the page, and tells programs not to fork during one.

@@ -21,7 +21,7 @@ The evictor marks a pause in the channel, makes an order's moves, and clears the
 - **Orders grow** to half of the slack, and at most 384 steps, since the first 5-12 moves are still slow. Assistants end.
 - **The evictor times its moves.** It pauses only while those over 16 µs would take a core, and gives up for a second if threads run on. With cheap interrupts a bare probe had lost a third by pausing, at 9-11 µs a move. We had no such machine to try this on.
 - **Only over eight threads that sleep already may pause.** Four spinning writers made 70-77 without pauses, 66-71 with them, and 39-46 asleep.
-- There are none while orders are [tested for held pages](held-pages.md), which takes a millisecond.
+- A pause ends before the order is [tested for held pages](held-pages.md), which takes a millisecond.
 
 ## Before and after
 

@@ -40,24 +40,7 @@ A process has 256 GiB of far addresses. One that keeps 256 MiB of private mappin
 
 ## Reads that hold pages
 
-Direct reads from some network file systems, kernel TLS and the reads of FUSE and ublk servers write to pages without pinning them. Where such a read may be under way,
-each batch of dirty pages is tested before it leaves, and held pages stay. A rewriting scan then runs about 40% slower. A descriptor can be
-handed in from any namespace, so the signs are those of the whole machine.
-
-| The machine has | The test is on |
-|---|---|
-| An NFS mount that the program sees | Once any process has made a direct read from it |
-| The NFS module, and an NFS or FUSE mount that the program does not see | Always |
-| Ceph, Lustre, ZFS, or another file system with a name of its own in `/sys/class/bdi`, except Btrfs, CIFS and 9P | Always |
-| A kernel-TLS socket; TLS built into the kernel, or loaded after the program started | Always |
-| A FUSE mount, CUSE or ublk | If the program has their device open, or its descriptors cannot all be listed quickly: it has over 256, a ring or a second table, or is not in a run |
-| A proprietary, out-of-tree or unsigned module, now or earlier in this boot | Always |
-| VMCI, or KVM on Linux 6.12 | While any process has the device open. Always if the driver is built in, or was loaded after the program started |
-| The driver `bcm_vk` | Always |
-| No `/proc`, `/proc/sys` or `/sys` in the program's sight, or a file there that cannot be read | Always |
-
-The test is an `mbind`. It can come on at any time, so a program that may not make that call is always refused when it attaches.
-FUSE is tested with real mounts, and the others only with imitations of `/proc` and `/sys`.
+Direct reads from some network file systems, kernel TLS and the reads of FUSE and ublk servers write to pages without pinning them. Each batch of dirty pages is [tested](held-pages.md#testing-always) before it leaves, and held pages stay.
 
 ## Calls that fail
 

@@ -1,6 +1,6 @@
 # A program that forbids itself `mbind` can be killed (open)
 
-**Found** by reading, and shown by a model that tested 0.4.0. An ordinary user's program puts a filter that forbids `mbind` on all its threads, on a machine where [the kernel may hold pages](../held-pages.md). No dirty page can then leave, and it is killed once it outgrows its quota.
+**Found** by reading, and shown by a model that tested 0.4.0. An ordinary user's program puts a filter that forbids `mbind` on all its threads. No dirty page can then be [tested](../held-pages.md) and leave, and it is killed once it outgrows its quota.
 
 **Not fixed.** Evicting untested could lose a read silently. Refusing every `SECCOMP_FILTER_FLAG_TSYNC` would stop sandboxes that work today, such as QEMU's. Refusing only the harmful filters means interpreting them, which we did not build.
 
@@ -9,12 +9,11 @@ A second look, by reading, found no way that is both safe and harmless:
 | Option | Why not |
 |---|---|
 | Let the daemon test the staged pages | `move_pages` and `migrate_pages` skip a page that is already on its node, and `mbind` acts only on the caller |
-| Refuse `TSYNC` only where pages may be held | That is every host with Ceph, where QEMU's harmless filter works today |
 | Trap `seccomp`, and put an exception for our `mbind` before the program's filter | It silently weakens a sandbox, and the trap must then return under the new filter |
 | Make the evictor a process that shares the memory | It would cure this and [the roll call](signal-to-every-thread-hangs.md), but would outlive `exec` and escape the sandbox |
 
 The program's standard error [names the cause](silent-kill.md).
 
-**Test.** `test_a_program_that_forbids_itself_mbind_where_pages_may_be_held` in `tests/programs/behaviour` is expected to fail.
+**Test.** `test_a_program_that_forbids_itself_mbind` in `tests/programs/behaviour` is expected to fail.
 
-Trying calls at the start does not help, since this filter comes later. The test [now runs on more hosts](../held-pages.md#from-known-harm-to-known-safety), so more can show this.
+Trying calls at the start does not help, since this filter comes later.

@@ -6,10 +6,6 @@
 
 **Cause.** `UFFDIO_MOVE` refuses pinned pages only. The test for other references ran only where a sign said that there might be some.
 
-**Fix.** The test is [skipped only where the kernel's code is accounted for](../held-pages.md#from-known-harm-to-known-safety). That search found three holders in Linux itself that had no sign.
+**Fix.** We first skipped the test only where all the kernel's code was accounted for. That still missed a later kernel's holders, and a page that was changed after `vmsplice`. Now [every batch is tested](../held-pages.md#testing-always), and that page has the cost.
 
-**Limits.** Nothing shows a holder that a later or patched kernel adds to its own source. Only testing always would cover it, at about half the speed of rewriting for everybody.
-A holder that only reads, such as a pipe after `vmsplice`, loses nothing. It misses a later change to the page, as it does in Linux once `fork` has made the program copy that page.
-
-**Tests.** `test_under_a_driver_that_farfence_does_not_know`, where a pipe stands for the driver and the kernel's note of it is imitated, and `KernelHeldPagesTest.*`.
-Its forerunner had no such note. That is the first limit above, so it would still fail. It was an expected failure that was also allowed to pass, and so held nothing.
+**Test.** `test_under_a_driver_that_farfence_does_not_know`, where a pipe stands for the driver.

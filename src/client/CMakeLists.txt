@@ -20,7 +20,7 @@ add_library(farfence_client OBJECT
   attachment.cpp hints.cpp interface.cpp standalone.cpp
   evictor/page_marks.cpp evictor/last_thread.cpp evictor/evictor.cpp evictor/staying_pages.cpp
   evictor/assistants.cpp evictor/identity.cpp evictor/memory_tie.cpp evictor/page_remover.cpp evictor/userfaults.cpp
-  evictor/held/kernel_held_pages.cpp evictor/held/holders.cpp evictor/kill_notice.cpp evictor/sigbus_guard.cpp
+  evictor/kill_notice.cpp evictor/sigbus_guard.cpp
   evictor/confinement.cpp
   memory/arena.cpp memory/bands.cpp memory/commitment.cpp memory/region_map.cpp memory/shortcuts.cpp
   os/message.cpp os/mutex.cpp)
@@ -57,7 +57,7 @@ add_dependencies(farfence_launch farfence-preload)
 
 farfence_unit_test(client_test
   SOURCES evictor/core_offers_test.cpp
-          evictor/held/kernel_held_pages_test.cpp evictor/page_remover_test.cpp evictor/pause_judge_test.cpp
+          evictor/page_remover_test.cpp evictor/pause_judge_test.cpp
           memory/region_map_test.cpp
           memory/shortcuts_test.cpp os/move_pages_test.cpp
           os/libc_detours_test.cpp os/libc_sites_test.cpp preload/environment_test.cpp preload/executable_test.cpp

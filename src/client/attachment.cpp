@@ -20,7 +20,7 @@ MaybeFailure join(Attachment& attachment, const Invitation& invitation) {
     return failure;
   // The thread is running now, so there can be no second attempt.
   if (auto failure = attachment.arena.serve_faults()) stop_program({failure->reason.view()});
-  farfence_process_6.attachment.store(&attachment, std::memory_order_release);
+  farfence_process_7.attachment.store(&attachment, std::memory_order_release);
   return std::nullopt;
 }
 

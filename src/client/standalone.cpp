@@ -21,7 +21,6 @@ MaybeFailure make_arena() {
   static constinit Arena::Past past{};
   if (latest != nullptr && latest->arena.past().base != 0) past = latest->arena.past();
   latest = &make_attachment();
-  latest->host.evictor.expect_unlisted_descriptors();  // The library sees no ring or table being made.
   if (auto failure = latest->arena.claim_addresses(past)) return failure;
   sys(SYS_madvise, latest->arena.address_of(0), kArenaBytes, MADV_DONTFORK);  // Even if attaching fails.
   const long below =
@@ -47,14 +46,14 @@ MaybeFailure attach_by_this_copy(const Invitation& invitation) {
                    Message({"under `farfence run`, a program must link the libfarfence.so of the same "
                             "release, and keep the run's environment"})};
   }
-  if (!farfence_process_6.has_arena) {
+  if (!farfence_process_7.has_arena) {
     if (has_another_arena()) {
       return Failure{FARFENCE_ERROR_INVALID,
                      Message({"another copy of libfarfence.a has attached this process, "
                               "and hides its symbols: link both with libfarfence.so"})};
     }
     if (auto failure = make_arena()) return failure;
-    farfence_process_6.has_arena = true;
+    farfence_process_7.has_arena = true;
   }
   return join(*latest, invitation);
 }
@@ -64,19 +63,19 @@ MaybeFailure attach_by_this_copy(const Invitation& invitation) {
 // Each plugin that links the archive has a copy of this code. This unique symbol leads to the first, which
 // the dynamic linker therefore never unloads. So the evictor's code and stack stay.
 extern "C" {
-[[gnu::visibility("default")]] inline constinit auto* farfence_first_copy_6 = &attach_by_this_copy;
+[[gnu::visibility("default")]] inline constinit auto* farfence_first_copy_7 = &attach_by_this_copy;
 }
 
 MaybeFailure have_children_start_unattached() {
-  const long result = sys(SYS_madvise, &farfence_process_6, sizeof farfence_process_6, MADV_WIPEONFORK);
+  const long result = sys(SYS_madvise, &farfence_process_7, sizeof farfence_process_7, MADV_WIPEONFORK);
   return failure_if_negative("keep the attachment from children", result);
 }
 
 void stop_if_mapped_over(const Arena& arena) {
-  if (farfence_process_6.attach_in_run == nullptr && !is_readable(reinterpret_cast<void*>(page_below(arena))))
+  if (farfence_process_7.attach_in_run == nullptr && !is_readable(reinterpret_cast<void*>(page_below(arena))))
     stop_program({"the program has put a fixed mapping over its far memory"});
 }
 
-MaybeFailure attach_standalone(const Invitation& invitation) { return farfence_first_copy_6(invitation); }
+MaybeFailure attach_standalone(const Invitation& invitation) { return farfence_first_copy_7(invitation); }
 
 }  // namespace farfence::client

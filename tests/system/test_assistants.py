@@ -12,9 +12,6 @@ from test_privileges import DROP_ROOT
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
-# Without /sys every order is tested for held pages, which makes it slow on any machine.
-WITH_SLOW_ORDERS = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /sys/kernel && exec "$@"', "-"]
-
 # Threads rewrite scattered pages, and check them. The first runs each line of input, and answers it.
 WRITERS = """
 import random, threading
@@ -58,7 +55,7 @@ def tell(program, line):
 
 
 def start(cluster, *prefix):
-    program = cluster.spawn([*WITH_SLOW_ORDERS, *prefix, *python(WRITERS)], env=cluster.env())
+    program = cluster.spawn([*prefix, *python(WRITERS)], env=cluster.env())
     tell(program, "pass")
     wait_until(lambda: cluster.partitions()[0]["misses"] > 20_000, timeout=60, what="the cached pages to be scattered")
     wait_until(lambda: assistants_of(program), what="an assistant")

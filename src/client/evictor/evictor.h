@@ -65,8 +65,6 @@ class Evictor {
     have_done([layout] { sys(SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, layout, sizeof *layout, 0); });
   }
 
-  // Before the process gets a ring, or a child that shares its memory.
-  void expect_unlisted_descriptors() { remover_.kernel_held_pages().expect_unlisted_descriptors(); }
   // Before the program puts a seccomp filter on all its threads. Any thread may call it at any time.
   void expect_filter() { assistants_.stop_starting(); }
 

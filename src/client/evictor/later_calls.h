@@ -2,9 +2,7 @@
 // must stop the program now, whether by an error or by killing it.
 #pragma once
 
-#include <linux/mempolicy.h>
-#include <sys/resource.h>
-
+#include "client/evictor/held_pages.h"
 #include "client/os/failure.h"
 
 namespace farfence::client {
@@ -12,7 +10,7 @@ namespace farfence::client {
 // On the evictor thread, which has the filters of the thread that attaches. No trial changes anything.
 inline MaybeFailure try_later_calls() {
   // Paging goes on if these fail.
-  for (const int number : {SYS_process_madvise, SYS_pread64, SYS_lseek, SYS_getdents64, SYS_readlinkat})
+  for (const int number : {SYS_process_madvise, SYS_pread64, SYS_lseek, SYS_getdents64})
     sys(number, -1, 0, 0, 0, 0);
   sys(SYS_poll, nullptr, 0, 0);
   sys(SYS_sched_yield);
@@ -23,15 +21,13 @@ inline MaybeFailure try_later_calls() {
     long expected;
   };
   const Word word = 0;
-  for (const Trial& trial :
-       {Trial{"mbind", raw_system_call(SYS_mbind, {0, 0, MPOL_LOCAL, 0, 0, MPOL_MF_MOVE | MPOL_MF_STRICT}),
-              0},
-        Trial{"getrusage", sys(SYS_getrusage, RUSAGE_THREAD, nullptr), -EFAULT},
-        Trial{"madvise", sys(SYS_madvise, 0, 0, MADV_DONTNEED_LOCKED), 0},
-        Trial{"mprotect", sys(SYS_mprotect, 0, 0, kReadWrite), 0},
-        Trial{"futex", sys(SYS_futex, &word, FUTEX_WAIT, 1, nullptr), -EAGAIN},
-        Trial{"nanosleep", sys(SYS_nanosleep, nullptr, nullptr), -EFAULT},
-        Trial{"write", sys(SYS_write, -1, nullptr, 0), -EBADF}}) {
+  for (const Trial& trial : {Trial{"mbind", migrate(0, 0), 0},
+                             Trial{"getrusage", sys(SYS_getrusage, RUSAGE_THREAD, nullptr), -EFAULT},
+                             Trial{"madvise", sys(SYS_madvise, 0, 0, MADV_DONTNEED_LOCKED), 0},
+                             Trial{"mprotect", sys(SYS_mprotect, 0, 0, kReadWrite), 0},
+                             Trial{"futex", sys(SYS_futex, &word, FUTEX_WAIT, 1, nullptr), -EAGAIN},
+                             Trial{"nanosleep", sys(SYS_nanosleep, nullptr, nullptr), -EFAULT},
+                             Trial{"write", sys(SYS_write, -1, nullptr, 0), -EBADF}}) {
     if (trial.result == trial.expected) continue;
     return Failure{FARFENCE_ERROR_SYSTEM, Message({trial.name,
                                                    " is forbidden, but paging needs it: allow that call "

@@ -6,6 +6,7 @@
 #include <tuple>
 #include <utility>
 
+#include "client/evictor/held_pages.h"
 #include "client/evictor/staying_pages.h"
 #include "client/os/kernel_files.h"
 
@@ -79,7 +80,6 @@ MaybeFailure PageRemover::open(uintptr_t arena_address, Userfaults& userfaults, 
   unreachable_zeros_.forget_work();
   read_only_pages_.forget_work();
   removing_ = 0;
-  outside_writes_.forget_work();
   Departure::forget_all();
   own_pidfd_ = sys(SYS_pidfd_open, sys(SYS_getpid), 0);
   if (own_pidfd_ < 0) return kernel_failure("open this process's pidfd", own_pidfd_);
@@ -90,7 +90,7 @@ MaybeFailure PageRemover::open(uintptr_t arena_address, Userfaults& userfaults, 
   staging_ = staging;
   if (auto failure = failure_if_negative("map the staging area", open_part(staging_))) return failure;
   if (auto failure = userfaults.tie(own_filters)) return failure;
-  kernel_held_pages_.open();  // These two are last, as the thread can do without their descriptors.
+  // This is last, as the thread can do without it.
   own_memory_ = open_in(AT_FDCWD, "/proc/thread-self/mem");
   return std::nullopt;
 }
@@ -135,7 +135,6 @@ void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, ui
   {
     Pauses::Moves moves(pauses_, channel.pause,
                         std::ranges::count(steps, Action::move, &channel::Step::action));
-    const uint64_t began = __rdtsc();
     for (const channel::Step& step : steps) {
       const Pages pages = remaining.first(step.pages.count);
       remaining = remaining.subspan(pages.size());
@@ -154,8 +153,8 @@ void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, ui
       moves.time(step.pages.count, [&] { move(step.pages.first, end, pages); });
       end += pages.size();
     }
-    if (end != first) settle(first, end, moves.in_pause() ? 0 : __rdtsc() - began);
   }
+  if (end != first) settle(first, end);  // It takes longer than a pause may.
   Departure::settle(evictor);
   for (size_t i = first; i < end; ++i) {
     const channel::OrderedPage& page = *staged_[i].ordered;
@@ -168,16 +167,12 @@ void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, ui
 
 // The staging area is about to be emptied, so this accounts for each of its places. Afterwards a page that
 // has stayed is at its own address, and nothing writes to one that is gone. Nothing new can take hold of it.
-void PageRemover::settle(size_t first, size_t end, uint64_t patience) {
-  // If the wait fails, the test finds such a write too.
-  const bool waited = outside_writes_.await(staged_at(first), kPartBytes, patience);
-  const bool must_test = !waited || kernel_held_pages_.are_possible();
-  pauses_.set_slow_orders(must_test);
+void PageRemover::settle(size_t first, size_t end) {
   for (size_t i = first; i < end; ++i) {
     if (staged_[i].ordered->outcome == Outcome::stayed) return_uncounted(i);
   }
   // The first test is of the whole part, which thereby stays one mapping.
-  if (must_test && may_be_held(first, end, kPartBytes)) return_held(first, end);
+  if (any_held(first, end, kPartBytes)) return_held(first, end);
 }
 
 // The kernel may have moved any page that it was asked to, whatever it said. A mapping that lets none return
@@ -192,7 +187,6 @@ void PageRemover::return_uncounted(size_t index) const {
 // Puts back those of the staged pages that the kernel holds, and a few of their neighbours.
 void PageRemover::return_held(size_t first, size_t end) {
   constexpr size_t kMostUntested = 8;
-  const auto any_held = [&](size_t from, size_t to) { return may_be_held(from, to, bytes_of(to - from)); };
   if (end - first > kMostUntested) {
     const size_t middle = std::midpoint(first, end);
     if (any_held(first, middle)) return_held(first, middle);
@@ -212,8 +206,8 @@ void PageRemover::return_held(size_t first, size_t end) {
   }
 }
 
-bool PageRemover::may_be_held(size_t first, size_t end, size_t tested_bytes) const {
-  return KernelHeldPages::may_be_among(staged_at(first), tested_bytes, [&] {
+bool PageRemover::any_held(size_t first, size_t end, size_t least_bytes) const {
+  return may_be_held(staged_at(first), std::max(bytes_of(end - first), least_bytes), [&] {
     for (size_t i = first; i < end; ++i) {
       if (staged_[i].moved) touch(staged_at(i));
     }
@@ -336,8 +330,8 @@ bool PageRemover::copy_out(PageRange pages, uintptr_t staged) const {
     while (done < bytes && read_page(staged + done, address + done)) done += kPageBytes;
     return done == bytes;
   };
-  const bool copied = set_write_protection(pages, UFFDIO_WRITEPROTECT_MODE_WP) == 0 &&
-                      !KernelHeldPages::may_be_among(address, bytes, copy);
+  const bool copied =
+      set_write_protection(pages, UFFDIO_WRITEPROTECT_MODE_WP) == 0 && !may_be_held(address, bytes, copy);
   raw_system_call(SYS_mbind, {address, bytes, MPOL_DEFAULT});  // The test's policy has split the mapping.
   empty_or_trap(copied ? address : staged, bytes);
   // They would pass for clean with the next daemon.

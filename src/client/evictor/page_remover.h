@@ -5,8 +5,6 @@
 #include <span>
 
 #include "client/evictor/core_offers.h"
-#include "client/evictor/held/kernel_held_pages.h"
-#include "client/evictor/held/outside_writes.h"
 #include "client/evictor/page_marks.h"
 #include "client/evictor/pauses.h"
 #include "client/evictor/userfaults.h"
@@ -33,7 +31,7 @@ class PageRemover {
   [[nodiscard]] long own_pidfd() const { return own_pidfd_; }
   [[nodiscard]] uintptr_t staged_at(size_t index) const { return staging_ + (index * kPageBytes); }
 
-  // These three are for the process's other threads too. The kernel moves only writable pages, so dirty ones
+  // These two are for the process's other threads too. The kernel moves only writable pages, so dirty ones
   // that are not writable need one of two marks.
 
   // Pages that the daemon may fill with zeros while the program cannot yet reach them. They are dropped. Such
@@ -42,7 +40,6 @@ class PageRemover {
   PageMarks& unreachable_zeros() { return unreachable_zeros_; }
   // Pages that are neither writable nor locked. They are copied and dropped, which is slow.
   PageMarks& read_only_pages() { return read_only_pages_; }
-  KernelHeldPages& kernel_held_pages() { return kernel_held_pages_; }
 
  private:
   using Pages = std::span<channel::OrderedPage>;
@@ -79,10 +76,10 @@ class PageRemover {
   [[nodiscard]] bool copy_out(PageRange pages, uintptr_t staged) const;
   [[nodiscard]] bool read_page(uintptr_t to, uintptr_t from) const;
   long set_write_protection(PageRange pages, uint64_t mode) const;
-  void settle(size_t first, size_t end, uint64_t patience);
+  void settle(size_t first, size_t end);
   void return_uncounted(size_t index) const;
   void return_held(size_t first, size_t end);
-  [[nodiscard]] bool may_be_held(size_t first, size_t end, size_t tested_bytes) const;
+  [[nodiscard]] bool any_held(size_t first, size_t end, size_t least_bytes = 0) const;
 
   uintptr_t arena_ = 0;
   uintptr_t staging_ = 0;  // Dirty pages stop here, to be copied once nothing can write them.
@@ -92,8 +89,6 @@ class PageRemover {
   long own_memory_ = -1;
   PageMarks unreachable_zeros_;
   PageMarks read_only_pages_;
-  KernelHeldPages kernel_held_pages_;
-  OutsideWrites outside_writes_;
   Pauses pauses_;
   std::array<CoreOffers, channel::kEvictors> offers_;
   Word removing_ = 0;                   // The channel names one ordered removal at a time.

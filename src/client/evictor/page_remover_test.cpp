@@ -13,6 +13,7 @@
 #include "base/fd.h"
 #include "base/linux.h"
 #include "base/mapping.h"
+#include "client/evictor/held_pages.h"
 #include "client/evictor/staying_pages.h"
 #include "client/os/move_pages.h"
 #include "client/os/seccomp.h"
@@ -182,10 +183,8 @@ TEST_F(PageRemoverTest, MovesPagesThatForkOnceShared) {
   EXPECT_EQ(carry_out({{Action::move, {0, kPages}}}), "abcdefgh");
 }
 
-// A pipe stands for the readers in kernel_held_pages.h. A process that cannot be looked at may have any of
-// them.
+// A pipe stands for the readers in held_pages.h.
 TEST_F(PageRemoverTest, KeepsAPageThatTheKernelHoldsUntilItLetsGo) {
-  remover_.kernel_held_pages().open("/nowhere");
   const Fd reader = hold_in_pipe(2);
   EXPECT_EQ(carry_out({{Action::move, {2, 2}}}), "==");
   *page(2) = 'x';
@@ -193,17 +192,6 @@ TEST_F(PageRemoverTest, KeepsAPageThatTheKernelHoldsUntilItLetsGo) {
   ASSERT_EQ(read(reader.get(), &seen, 1), 1);
   EXPECT_EQ(seen, 'x');
   EXPECT_EQ(carry_out({{Action::move, {2, 2}}}), "cd");
-}
-
-// Here the pipe stands for a write to /proc/PID/mem.
-TEST_F(PageRemoverTest, TestsThePagesIfItCannotWaitForADebuggersWrite) {
-  const Fd reader = hold_in_pipe(2);
-  const std::jthread confined([this] {
-    SeccompProgram filter(SECCOMP_RET_ALLOW);
-    filter.add(SYS_madvise, failing_with(EPERM), {equals(lower_half(2), MADV_DONTFORK)});
-    ASSERT_EQ(filter.install(SECCOMP_RET_ALLOW, 0), 0);
-    EXPECT_EQ(carry_out({{Action::move, {2, 1}}}), "=");
-  });
 }
 
 // Like Linux 6.18 at its worst, it reports no move.
@@ -260,9 +248,7 @@ TEST_F(PageRemoverTest, APageThatIsUnmappedDuringTheTestCountsAsHeld) {
       *static_cast<volatile char*>(page(0)) = 1;
       return !std::exchange(is_due, false) || madvise(page(0), kPageBytes, MADV_DONTNEED) == 0;
     };
-    const auto is_held = [&] {
-      return KernelHeldPages::may_be_among(reinterpret_cast<uintptr_t>(page(0)), kPageBytes, read);
-    };
+    const auto is_held = [&] { return may_be_held(reinterpret_cast<uintptr_t>(page(0)), kPageBytes, read); };
     EXPECT_EQ(is_held() && (unmapped || (is_held() && is_held())), unmapped);  // Any fault errs towards yes.
   }
 }
@@ -276,7 +262,6 @@ TEST_F(PageRemoverTest, LeavesNoDroppedPageThereUncounted) {
 
 // The pipe's page cannot be tested, and for a while it cannot be put back.
 TEST_F(PageRemoverTest, DoesNotTakeAFailedTestForANo) {
-  remover_.kernel_held_pages().open("/nowhere");
   const Fd reader = hold_in_pipe(2);
   uffdio_range range{reinterpret_cast<uintptr_t>(page(0)), kPages * kPageBytes};
   ASSERT_EQ(ioctl(userfaultfd_.get(), UFFDIO_UNREGISTER, &range), 0);

@@ -26,12 +26,9 @@ class Pauses {
       resume();
       const WordLock lock(pauses_.judging_);
       pauses_.judge_.note_order(times_, {.wanted = pause_.wanted, .made = paused_}, __rdtsc());
-      if (const bool wanted = pause_.allowed && !pauses_.slow_orders_ && pauses_.judge_.wants_pauses();
-          pause_.wanted != wanted)
+      if (const bool wanted = pause_.allowed && pauses_.judge_.wants_pauses(); pause_.wanted != wanted)
         pause_.wanted = wanted;
     }
-
-    [[nodiscard]] bool in_pause() const { return in_pause_; }
 
     void time(uint32_t pages, const auto& move) {
       const uint64_t began = __rdtsc();
@@ -65,12 +62,8 @@ class Pauses {
     judge_ = {};
   }
 
-  // The test for held pages takes longer than a pause may, and needs the assistants.
-  void set_slow_orders(bool slow) { slow_orders_ = slow; }
-
  private:
   int doorbell_ = -1;
-  std::atomic<bool> slow_orders_ = false;
   Word judging_ = 0;
   PauseJudge judge_;
 };

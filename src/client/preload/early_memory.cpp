@@ -6,7 +6,7 @@
 #include <mutex>
 #include <utility>
 
-#include "client/evictor/held/kernel_held_pages.h"
+#include "client/evictor/held_pages.h"
 #include "client/os/libc_names.h"
 #include "client/os/pages.h"
 #include "client/preload/heaps.h"
@@ -35,8 +35,7 @@ bool stays_held(uintptr_t address, size_t bytes) {
   constexpr timespec kPause{.tv_sec = 0, .tv_nsec = 1'000'000};
   const auto read = [&] { return are_readable({reinterpret_cast<const uint8_t*>(address), bytes}); };
   int tries = 0;
-  while (KernelHeldPages::may_be_among(address, bytes, read) && ++tries < kTries)
-    sys(SYS_nanosleep, &kPause, nullptr);
+  while (may_be_held(address, bytes, read) && ++tries < kTries) sys(SYS_nanosleep, &kPause, nullptr);
   raw_system_call(SYS_mbind, {address, bytes, MPOL_DEFAULT});  // In place of the test's policy.
   return tries == kTries;
 }

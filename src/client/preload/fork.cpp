@@ -275,9 +275,6 @@ int fork_through_libc(Attachment& attachment, int (*libcs_fork)()) {
 std::optional<long> handle_fork(Attachment& attachment, SystemCall& call) {
   Arguments arguments = call.number == SYS_fork ? Arguments{SIGCHLD} : call.arguments;
   if ((arguments[0] & CLONE_VM) != 0) {
-    // A child with descriptors of its own may read into far memory from them, unless it is one of vfork.
-    if ((arguments[0] & (CLONE_FILES | CLONE_VFORK)) == 0)
-      attachment.host.evictor.expect_unlisted_descriptors();
     call.arguments[0] = with_mark(arguments[0]);
     return std::nullopt;
   }
@@ -296,7 +293,7 @@ std::optional<long> handle_fork(Attachment& attachment, SystemCall& call) {
                                                      : own_system_call(SYS_clone, arguments);
   if (child != 0) return child;
   attachment.process_id = sys(SYS_getpid);
-  new (&farfence_process_6.attaching) Mutex;  // Another thread may have held it.
+  new (&farfence_process_7.attaching) Mutex;  // Another thread may have held it.
   if (childs_stack != 0) call.stack = childs_stack;
   return 0;
 }

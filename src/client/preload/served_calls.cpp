@@ -227,11 +227,10 @@ std::optional<long> handle_system_call(Attachment& attachment, SystemCall& call)
     }
     case SYS_unshare:
     case SYS_close_range:
+      // The filter traps these unless they are marked.
       if (!unshares_descriptors(call)) return std::nullopt;
-      attachment.host.evictor.expect_unlisted_descriptors();
       return own_system_call(call.number, arguments);
     case SYS_io_uring_setup:
-      attachment.host.evictor.expect_unlisted_descriptors();
       return set_up_ring(arguments[0], reinterpret_cast<io_uring_params*>(arguments[1]));
     case SYS_pidfd_getfd:
       return take_descriptor(arguments);

@@ -151,7 +151,7 @@ void guard_process_calls(SeccompProgram& filter) {
   filter.add(
       SYS_clone, failing_with(EINVAL),
       {equals(lower_half(0), CLONE_VM, CLONE_VM | CLONE_THREAD | CLONE_VFORK | CLONE_UNTRACED), unmarked(0)});
-  // The evictor must know of every table of descriptors.
+  // The evictor of 0.6.0, which may share this filter, must know of every table of descriptors.
   filter.add(SYS_clone, failing_with(EINVAL),
              {equals(lower_half(0), CLONE_THREAD, CLONE_THREAD | CLONE_FILES), unmarked(0)});
   filter.add(SYS_unshare, kTrap, {has_flag(0, CLONE_FILES), unmarked()});

@@ -10,7 +10,7 @@ import sys
 import pytest
 
 from local_cluster import BUILD, execute
-from machines import KCMP, after, faking
+from machines import KCMP, faking
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
@@ -36,12 +36,9 @@ def test_in_such_a_server_that_has_the_library_alone_and_cannot_compare_tables(c
     assert execute(command, env=cluster.env()).stdout == ""
 
 
-@pytest.mark.parametrize("taints", ["4096", ""], ids=["out of tree", "hidden"])
-def test_under_a_driver_that_farfence_does_not_know(cluster, tmp_path, taints):
-    """The kernel's note of such a module is imitated, and a pipe stands for the driver."""
-    (tmp_path / "tainted").write_text(taints)
-    machine = after(f"mount --bind {tmp_path}/tainted /proc/sys/kernel/tainted")
-    assert execute([*machine, *cluster.prefix(), SERVER, tmp_path, "signless"]).stdout == ""
+def test_under_a_driver_that_farfence_does_not_know(cluster, tmp_path):
+    """A pipe stands for the driver."""
+    assert cluster.run([SERVER, tmp_path, "signless"]).stdout == ""
 
 
 @pytest.mark.parametrize("in_sight", [True, False], ids=["mount in sight", "out of sight"])
@@ -92,10 +89,8 @@ os._exit(0)
     ("mprotect(start, size, mmap.PROT_READ)", "mprotect(start, size, mmap.PROT_READ | mmap.PROT_WRITE)"),
 ], ids=["mlock", "mprotect"])
 def test_in_a_pipe_while_their_mapping_changes(cluster, change, undo):
-    """Where /sys is hidden, every dirty page is tested for a holder."""
-    without_sys = ["unshare", "--mount", "sh", "-ec", 'mount -t tmpfs none /sys; exec "$@"', "sh"]
     sender = [*cluster.prefix(limit="8M", attach="at-once"), sys.executable, "-c",
               SENDER.format(change=change, undo=undo)]
-    result = execute([*without_sys, *sender], check=False)
+    result = execute(sender, check=False)
     assert result.returncode != -signal.SIGALRM, "the sender hung"
     assert (result.returncode, result.stderr) == (0, "")

@@ -117,5 +117,5 @@ def test_such_holes_with_the_library_alone(cluster):
 
 
 @pytest.mark.known_bug("mbind-forbidden-later", shows="wait status 9")
-def test_a_program_that_forbids_itself_mbind_where_pages_may_be_held(cluster, tmp_path):
-    assert_passes(start(cluster, "Sandbox.*", tmp_path, machine=after("mount -t tmpfs none /sys")))
+def test_a_program_that_forbids_itself_mbind(cluster, tmp_path):
+    assert_passes(start(cluster, "Sandbox.*", tmp_path))

@@ -399,9 +399,7 @@ void Faults::judge_pins(Instant now) {
   if (running - hopeless_since_ < kStopAfter) return;
   context_.kill_notice.give(
       "its pinned, locked or writable-and-executable pages exceed its quota and overdraft; if it is "
-      "forbidden "
-      "to call mbind, all its dirty pages count as pinned wherever the kernel may hold pages (NFS, Ceph, "
-      "Lustre, FUSE)",
+      "forbidden to call mbind or getrusage, all its dirty pages count as pinned",
       now);
 }
 
