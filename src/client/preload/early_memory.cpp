@@ -90,10 +90,22 @@ bool EarlyMemory::is_continued_by(const SystemCall& call) const {
 
 std::optional<long> EarlyMemory::serve(const SystemCall& call) {
   const auto [address, bytes, third, fourth, fifth, sixth] = call.arguments;
-  if (call.number == SYS_brk) return move_local_break(bottom_of_break(), break_bytes_, address);
+  if (call.number == SYS_brk) return move_break(address);
   if (call.number == SYS_munmap && is_plain(address, bytes)) mapped_bytes_ -= in_whole_pages(bytes);
   note_change(call);
   return maps_what_could_be_far(call) ? std::optional(map(call.arguments)) : std::nullopt;
+}
+
+long EarlyMemory::move_break(uintptr_t address) {
+  const uintptr_t bottom = bottom_of_break();
+  if (address >= bottom && address <= arena_address_ + kArenaBytes) {
+    const uintptr_t end = bottom + in_whole_pages(break_bytes_);
+    const uintptr_t new_end = in_whole_pages(address);
+    if (new_end < end) sys(SYS_munmap, new_end, end - new_end);
+    if (new_end <= end || sys_mmap(end, new_end - end, kReadWrite, kAnonymous | MAP_FIXED_NOREPLACE) >= 0)
+      break_bytes_ = address - bottom;
+  }
+  return static_cast<long>(bottom + break_bytes_);
 }
 
 long EarlyMemory::map(const Arguments& arguments) {

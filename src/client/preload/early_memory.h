@@ -53,6 +53,7 @@ class EarlyMemory {
 
   [[nodiscard]] bool is_plain(uintptr_t address, size_t bytes) const;
   [[nodiscard]] size_t unused_entry() const;
+  long move_break(uintptr_t address);
   long map(const Arguments& arguments);
   static std::array<Range, 2> changed_by(const SystemCall& call);
   [[nodiscard]] bool is_changed_by(const SystemCall& call) const;

@@ -2,7 +2,6 @@
 
 #include <mutex>
 
-#include "client/os/libc_names.h"
 #include "client/os/task_stat.h"
 
 namespace farfence::client {
@@ -83,29 +82,6 @@ prctl_mm_map read_layout() {
 }
 
 }  // namespace
-
-long move_local_break(uintptr_t bottom, size_t& bytes, uintptr_t address) {
-  if (address - bottom <= kArenaBytes) {
-    const uintptr_t end = bytes_of(pages_for(bottom + bytes));
-    const uintptr_t new_end = bytes_of(pages_for(address));
-    constexpr int kFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE;
-    if (new_end < end) sys(SYS_munmap, new_end, end - new_end);
-    if (new_end <= end || sys_mmap(end, new_end - end, kReadWrite, kFlags) >= 0) bytes = address - bottom;
-  }
-  return static_cast<long>(bottom + bytes);
-}
-
-std::optional<long> NativeBreak::serve(const SystemCall& call, uintptr_t far_bottom, size_t far_bytes) {
-  const uintptr_t address = call.arguments[0];
-  if (!is_in_use_) {
-    if (address < bottom_ || address >= far_bottom - kArenaBytes) return std::nullopt;
-    // libc takes any answer above its request for success. After zero it asks again where the break is.
-    if (far_bytes != 0) return call.instruction != 0 ? std::optional(0L) : std::nullopt;
-    complain({program_name, " puts its break beside its executable, and so its heap stays local"});
-    is_in_use_ = true;
-  }
-  return move_local_break(bottom_, bytes_, address);
-}
 
 void ProgramBreak::tell_kernel(Evictor& evictor, uintptr_t bottom) {
   if (layout_.start_brk == 0) layout_ = read_layout();

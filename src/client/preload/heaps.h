@@ -7,27 +7,8 @@
 #include <sys/prctl.h>
 
 #include "client/attachment.h"
-#include "client/os/libc_detours.h"
 
 namespace farfence::client {
-
-// As brk does, for a break of local memory that has `bytes` above `bottom`, and may have up to an arena's
-// size.
-long move_local_break(uintptr_t bottom, size_t& bytes, uintptr_t address);
-
-// The break that Linux gave the program, just above its executable. Some Lisps work its address out for
-// themselves. They may go back to it while the far one is empty, and their heap is then local.
-class NativeBreak {
- public:
-  void find() { bottom_ = sys(SYS_brk, 0); }
-  // Returns nothing if the call is for the far break.
-  std::optional<long> serve(const SystemCall& call, uintptr_t far_bottom, size_t far_bytes);
-
- private:
-  uintptr_t bottom_ = 0;
-  size_t bytes_ = 0;
-  bool is_in_use_ = false;
-};
 
 // An inline brk(0) cannot be trapped, since the loader makes that call before there is a handler. So the
 // kernel is told where the break is, and answers it. Used under the host link's mutex.
@@ -38,7 +19,6 @@ class ProgramBreak {
   // Once the process has attached. The break has so many local bytes already.
   void start(Attachment& attachment, size_t early_bytes);
   // brk.
-  [[nodiscard]] size_t bytes() const { return offset_; }
   long move(Attachment& attachment, uintptr_t address);
 
  private:

@@ -37,7 +37,6 @@ constinit bool heap_is_far = false;
 constinit bool is_small = false;
 constinit EarlyMemory early_memory;
 constinit ProgramBreak program_break;
-constinit NativeBreak native_break;
 constinit ZeroedPurges zeroed_purges;
 constinit std::add_pointer_t<int(size_t)> libcs_malloc_trim = nullptr;
 constinit std::add_pointer_t<int()> libcs_fork = nullptr;
@@ -76,25 +75,31 @@ void attach_if_needed_for(const SystemCall& call) {
   is_overdue |= is_from_loader(call);
 }
 
+// Some Lisps work out the break's address from their executable's. libc would take the true break, which is
+// higher, for success. After zero it asks again where the break is.
+long refuse_low_break() {
+  static constinit std::atomic<bool> was_told = false;
+  if (!was_told.exchange(true))
+    complain(
+        {program_name, " wants its break beside its executable, which takes `farfence run --heap local`"});
+  return 0;
+}
+
 // Far memory lacks these features. A program asks once whether it has one, and counts on the answer. So each
 // fails as where Linux lacks it, even if it is tried on no memory, or on some that is not yet far.
 std::optional<long> refuse_missing_feature(const SystemCall& call) {
   const auto stands_for_far_memory = [&] {
     return call.arguments[1] == 0 || early_memory.holds(call.arguments[0]);
   };
+  if (call.number == SYS_brk && call.instruction != 0 && call.arguments[0] != 0 &&
+      call.arguments[0] < kWindowAddress)
+    return refuse_low_break();
   if (call.number == SYS_pkey_alloc) return -ENOSPC;
   if (call.number == kernel::kSysMseal && stands_for_far_memory()) return -ENOSYS;
   if (call.number == SYS_madvise && static_cast<int>(call.arguments[2]) == kernel::kMadvGuardInstall &&
       stands_for_far_memory())
     return -EINVAL;
   return std::nullopt;
-}
-
-// For a heap that is far, or will be.
-std::optional<long> serve_what_cannot_be_far(const SystemCall& call) {
-  if (call.number != SYS_brk) return refuse_missing_feature(call);
-  return native_break.serve(call, early_memory.bottom_of_break(),
-                            is_small ? early_memory.break_bytes() : program_break.bytes());
 }
 
 // No handler may attach the process halfway through, but one may have done so just before.
@@ -107,8 +112,8 @@ std::optional<long> serve_early_memory(const SystemCall& call) {
 }
 
 std::optional<long> serve(Attachment& attachment, SystemCall& call) {
-  if (const auto result = is_small || heap_is_far ? serve_what_cannot_be_far(call) : std::nullopt)
-    return result;
+  if (const auto refusal = is_small || heap_is_far ? refuse_missing_feature(call) : std::nullopt)
+    return refusal;
   attach_if_needed_for(call);
   if (const std::optional<long> result = is_small ? serve_early_memory(call) : std::nullopt) return result;
   if (!is_small && !admit_new_code(call)) return -EPERM;
@@ -196,7 +201,6 @@ void make_heap_far(Attachment& attachment) {
 }
 
 void start_heap(bool misses_functions) {
-  native_break.find();
   early_memory.choose_place();
   is_small = true;
   if (runs_invitation.hello.spec.attaches_late == 0 || misses_functions || !may_start_small()) attach_now();

@@ -174,14 +174,13 @@ def test_a_library_that_starts_first_may_fork_and_make_a_thread(cluster, tmp_pat
 
 
 @pytest.mark.parametrize("attach", ["late", "at-once"])
-def test_a_break_beside_the_executable_is_local_or_refused(cluster, tmp_path, attach):
+def test_a_break_beside_the_executable_is_refused_with_the_remedy(cluster, tmp_path, attach):
     program = compile_c(tmp_path / "lisp", """
         #include <unistd.h>
-        extern char end[];
-        int main(int argc, char** argv) {
-          char* used = sbrk(argc - 1);
-          if (brk(end + (2L << 30)) != 0) return sbrk(0) == used + 1 ? 7 : 1;
-          return ++*(volatile char*)(end + (2L << 30) - 1) - 1;
-        }""", "-no-pie", "-mcmodel=large")
-    assert "its heap stays local" in cluster.run([program], attach=attach).stderr
-    assert cluster.run([program, "once the far one is in use"], attach=attach, check=False).returncode == 7
+        int main(void) {
+          void* before = sbrk(0);
+          return brk((void*)0x50000000) == 0 ? 0 : sbrk(0) == before ? 7 : 1;
+        }""", "-no-pie")
+    result = cluster.run([program], attach=attach, check=False)
+    assert result.returncode == 7 and "--heap local" in result.stderr
+    cluster.run([program], heap="local")
