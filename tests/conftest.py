@@ -13,7 +13,7 @@ os.environ["PYTHONWARNINGS"] = "ignore:This process:DeprecationWarning"
 
 
 @pytest.fixture
-def make_cluster():
+def make_cluster(request):
     """Starts clusters, given the options of `farfence up`, and ends them with the test.
 
     The ends of the nodes' logs are shown if the test fails.
@@ -22,6 +22,8 @@ def make_cluster():
 
     def make(kind=Cluster, **options):
         clusters.append(kind(**options))
+        if request.node.get_closest_marker("at_once"):
+            clusters[-1].run_options["attach"] = "at-once"
         return clusters[-1]
 
     yield make

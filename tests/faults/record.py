@@ -100,7 +100,7 @@ class Recorder:
         self._spawn = spawn
         work = [f"{self.dir}/", roles, self.piece, size // self.piece, seed]
         if plain:
-            terms = flags(socket=socket, attach="at-once", name=name, reserve=reserve, limit=limit or None,
+            terms = flags(socket=socket, name=name, reserve=reserve, limit=limit or None,
                           commit_limit=commit_limit or None, copies=copies, commit=commit, **{"class": run_class})
             argv = [FARFENCE, "run", *terms, "--", *wrapper, CLIENTS / "recorder_plain", *work]
         else:

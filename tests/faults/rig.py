@@ -92,8 +92,8 @@ class Rig(Cluster):
     def socket(self, host=0):
         return self.memory / f"host{host}.sock"
 
-    def prefix(self, host=0, attach="at-once", **options):
-        return [str(FARFENCE), "run", *flags(socket=self.socket(host), attach=attach, **options), "--"]
+    def prefix(self, host=0, **options):
+        return [str(FARFENCE), "run", *flags(socket=self.socket(host), **self.run_options | options), "--"]
 
     # Nodes.
 

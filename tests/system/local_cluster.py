@@ -103,6 +103,7 @@ class Cluster:
         self.dir.chmod(0o755)
         self._programs = []
         self._pids = {}
+        self.run_options = {}  # For every `farfence run`.
         if self.TESTS_UNBACKED and in_a_test():
             options.setdefault("unbacked", True)
         try:
@@ -139,7 +140,7 @@ class Cluster:
     # Programs. Their options are those of `farfence run`.
 
     def prefix(self, **options):
-        return [str(FARFENCE), "run", "--dir", str(self.dir), *flags(**options), "--"]
+        return [str(FARFENCE), "run", "--dir", str(self.dir), *flags(**self.run_options | options), "--"]
 
     def run(self, argv, check=True, timeout=120, env=None, input=None, **options):
         return execute(self.prefix(**options) + list(argv), check=check, timeout=timeout, env=env, input=input)

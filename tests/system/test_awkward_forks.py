@@ -25,13 +25,14 @@ int main(void) {
   return pthread_attr_init(&attributes) || pthread_attr_setstacksize(&attributes, 16384) ||
          pthread_create(&thread, &attributes, work, 0) || pthread_join(thread, 0) || status;
 }"""
-# Prints whether two changed pages are write-protected after a fork. A thread waits for a mutex on the first.
+# Prints whether a mutex that a thread waits for is write-protected, once a fork has done that to other changed pages.
 BESIDE_A_WAITING_THREAD = """
 #include <fcntl.h>
 #include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/wait.h>
 #include <unistd.h>
 static int is_protected(void* address) {
   unsigned long entry = 0;
@@ -40,8 +41,8 @@ static int is_protected(void* address) {
 }
 static void* lock(void* mutex) { return (void*)(long)pthread_mutex_lock(mutex); }
 int main(void) {
-  char* heap = memset(malloc(48 << 20), 1, 48 << 20);
-  pthread_mutex_t* mutex = (void*)(heap + (24 << 20));
+  pthread_mutex_t* mutex = malloc(61 << 20);
+  char* other = (char*)mutex + (1 << 20);
   pthread_mutexattr_t kind;
   pthread_mutexattr_init(&kind);
   pthread_mutexattr_setprotocol(&kind, PTHREAD_PRIO_INHERIT);
@@ -49,8 +50,13 @@ int main(void) {
   lock(mutex);
   pthread_create(&(pthread_t){0}, 0, lock, mutex);
   while (*(volatile int*)mutex > 0) usleep(1000);
-  if (fork() == 0) pause();
-  printf("%d %d\\n", is_protected(mutex), is_protected(heap + (47 << 20)));
+  for (pid_t child = 0; child == 0 || !is_protected(other);) {  // Until it has too much in the cache to hold twice.
+    if (child > 0 && kill(child, SIGKILL) == 0) wait(0);
+    memset(other, 1, 60 << 20);
+    ++*(volatile char*)other;
+    if ((child = fork()) == 0) pause();
+  }
+  printf("%d\\n", is_protected(mutex));
 }"""
 UNTIL_TOLD = """
 import os, select
@@ -75,7 +81,7 @@ def test_in_a_cgroup_the_kernel_can_still_write_to_a_contended_mutex(make_cluste
         program = cluster.spawn([*cluster.prefix(), tmp_path / "program"], preexec_fn=cgroup.enter)
         answer = program.stdout.readline()
         os.killpg(program.pid, signal.SIGKILL)
-    assert answer == "0 1\n"
+    assert answer == "0\n"
 
 
 def test_when_its_job_is_stopped_and_continued_while_the_daemon_is_away(cluster):

@@ -276,14 +276,18 @@ library.farfence_discard(address, ctypes.c_size_t(size))
 def test_a_fetch_stops_spinning_once_pages_fail_to_come(make_cluster):
     """An uncommitted page never does. To spin for each of these batches would take ten seconds."""
     cluster = make_cluster(PollingCluster, cache="64M", donor_size="1G")
-    execute(python("""
-import time
+    cluster.run(python("""
+import random, threading, time
 never = ctypes.c_void_p()
 assert library.farfence_reserve(ctypes.c_size_t(4096), ctypes.byref(never)) == 0
 addresses = (ctypes.c_void_p * (64 * 50_000))()
 addresses[::64] = [never.value] * 50_000
-assert memory[::4096] == marks  # The daemon now polls.
-began = time.thread_time()
-library.farfence_fetch(addresses, ctypes.c_size_t(len(addresses)))
-assert time.thread_time() - began < 2
-"""), env=cluster.env())
+def keep_the_daemon_polling():
+    while memory[random.randrange(size) & -4096]: pass
+threading.Thread(target=keep_the_daemon_polling, daemon=True).start()
+for _ in range(10):
+    time.sleep(0.1)
+    began = time.thread_time()
+    library.farfence_fetch(addresses, ctypes.c_size_t(len(addresses)))
+    assert time.thread_time() - began < 2
+"""), heap="local", reserve="8M", limit="8M")

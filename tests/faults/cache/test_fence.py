@@ -22,6 +22,7 @@ def start_scans(rig, count, **terms):
 
 
 @pytest.mark.parametrize("history", ["detached", "taken over"])
+@pytest.mark.at_once
 def test_scans_take_nothing_from_a_service_that_starts_a_child(rig, history):
     graph = Tenant(rig, "service", "fill 36", **{"class": "latency"})
     if history == "detached":
@@ -44,6 +45,7 @@ def test_scans_take_nothing_from_a_service_in_their_cgroup(make_cgroup, make_rig
 
 
 @pytest.mark.parametrize("reserve", [None, "32M"])
+@pytest.mark.at_once
 def test_a_helpers_cgroup_confines_only_the_helper(make_cgroup, make_rig, tmp_path, reserve):
     """The helper has more memory than its cgroup allows, so it would be killed if it were not confined."""
     cgroup, rig = make_cgroup(32), make_rig(cache="256M")
@@ -55,6 +57,7 @@ def test_a_helpers_cgroup_confines_only_the_helper(make_cgroup, make_rig, tmp_pa
     assert_keeps(graph.mib, 60)
 
 
+@pytest.mark.at_once
 def test_a_helper_is_paged_in_a_cgroup_that_is_smaller_than_its_runs_reservation(make_cgroup, make_rig):
     cgroup, rig = make_cgroup(32), make_rig(cache="256M")
     script = shell(rig, "script", reserve="48M")
@@ -62,6 +65,7 @@ def test_a_helper_is_paged_in_a_cgroup_that_is_smaller_than_its_runs_reservation
     assert ask(script, f"echo fill 96 | {helper} > /dev/null; echo $?") == "0", "the helper was killed"
 
 
+@pytest.mark.at_once
 def test_such_a_helper_leaves_the_reservation_to_a_service_that_starts_later(make_cgroup, make_rig, tmp_path):
     cgroup, rig = make_cgroup(40), make_rig(cache="256M")
     graph, answers = Tenant(rig, "service", reserve="48M"), tmp_path / "answers"
@@ -72,6 +76,7 @@ def test_such_a_helper_leaves_the_reservation_to_a_service_that_starts_later(mak
     assert_comes_to(lambda: reserved_mib(rig, graph.process), 48)
 
 
+@pytest.mark.at_once
 def test_the_heir_of_a_configured_reservation_is_paged_in_a_cgroup_that_is_smaller(make_cgroup, make_rig):
     cgroup, rig = make_cgroup(40), make_rig(cache="256M", reservations="graph=64M")
     holder, heir = shell(rig, "graph"), Tenant(rig, "graph", "fill 4", cgroup=cgroup)
@@ -92,6 +97,7 @@ def test_so_is_a_service_whose_configured_reservation_is_raised_beyond_its_cgrou
     assert ask(graph.process, "check") == "0", "the service was killed"
 
 
+@pytest.mark.at_once
 def test_a_launcher_and_its_service_do_not_overfill_their_cgroup(make_cgroup, make_rig):
     """The launcher's pages leave far more slowly than the service could take their place."""
     cgroup, rig = make_cgroup(128), make_rig(cache="256M", link="500Mbit")
@@ -156,6 +162,7 @@ def test_nor_does_such_a_parent_overfill_its_cgroup(make_cgroup, make_rig):
     assert graph.do("reap") == 0, "the child was killed"
 
 
+@pytest.mark.at_once
 def test_a_neighbour_that_keeps_forking_leaves_a_newcomer_its_share(make_rig):
     rig = make_rig(donor_mib=1024, link="1Gbit")
     server = Tenant(rig, "server", "fill 24")

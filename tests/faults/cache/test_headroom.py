@@ -19,7 +19,7 @@ def test_workers_that_write_are_paged_in_a_cgroup_that_is_half_full_of_local_mem
 
 
 def test_so_are_workers_whose_parent_attaches_late(make_cgroup, rig):
-    pool = Tenant(rig, "pool", "fill 12", cgroup=make_cgroup(96), attach="late").process
+    pool = Tenant(rig, "pool", "fill 12", cgroup=make_cgroup(96)).process
     answers = pool.communicate("fork-writer 1500\n" * 10 + "reap\n")[0].split()
     assert answers[10:] == ["0"], "a process was killed"
 
@@ -37,6 +37,7 @@ def test_a_restart_takes_none_of_a_rationed_parents_dirty_pages_for_clean(make_c
 
 
 @pytest.mark.parametrize("release", ["unlock", "shrink 0"])
+@pytest.mark.at_once
 def test_what_one_process_has_locked_its_child_cannot(rig, release):
     job = Tenant(rig, "job", "fill 3", limit="4M")
     assert job.do("lock") == 0
@@ -60,6 +61,7 @@ def test_headroom_that_the_cgroup_could_not_hold_is_refused(make_cgroup, rig):
     assert refused.returncode == 125 and "does not fit the program's cgroup" in refused.stderr
 
 
+@pytest.mark.at_once
 def test_a_daemon_that_cannot_see_a_cgroup_does_not_take_it_for_unlimited(make_cgroup, make_rig):
     cgroup, container, rig = make_cgroup(112), make_cgroup(2048), make_rig(cache="256M")
     rig.kill("host0")

@@ -26,6 +26,7 @@ def test_a_memory_call_leaves_a_reservation_mapped(rig, order):
     graph.do("check")
 
 
+@pytest.mark.at_once
 def test_a_kill_during_mprotect_leaves_no_page_mapped_unseen(rig):
     """A child's discard would pass over such a page."""
     graph = Tenant(rig, "service", "fill 2", reserve="16M")
@@ -91,6 +92,7 @@ def start_through_launcher(rig, *orders, **terms):
 
 
 @pytest.mark.parametrize("limit", [None, "40M"])
+@pytest.mark.at_once
 def test_a_large_launcher_leaves_the_reservation_to_its_service(rig, limit):
     graph = start_through_launcher(rig, limit=limit)
     assert_comes_to(graph.mib, 40)
@@ -99,6 +101,7 @@ def test_a_large_launcher_leaves_the_reservation_to_its_service(rig, limit):
 
 
 @pytest.mark.parametrize("limit", [None, "40M"])
+@pytest.mark.at_once
 def test_so_does_a_launcher_that_has_another_thread_if_the_service_is_named(rig, limit):
     graph = start_through_launcher(rig, "serve", owner="tenant graph", limit=limit)
     wait_until(lambda: reserved_mib(rig, graph) == 40 and graph.mib() >= 40, what="the service to own it")
@@ -107,18 +110,21 @@ def test_so_does_a_launcher_that_has_another_thread_if_the_service_is_named(rig,
     assert reserved_mib(rig, graph) == 40
 
 
+@pytest.mark.at_once
 def test_a_service_that_waits_for_a_large_helper_in_one_thread_stays_the_owner(rig):
     graph = Tenant(rig, "service", "fill 18", "serve", reserve="40M")
     graph.do(f"shell echo 0; exec {TENANT}", "fill 64", "serve")
     assert_keeps(lambda: reserved_mib(rig, graph.process), 40, seconds=1.5)
 
 
+@pytest.mark.at_once
 def test_a_service_that_uses_most_of_its_reservation_keeps_it_while_it_waits_for_a_helper(rig):
     graph = Tenant(rig, "service", "fill 24", reserve="40M")
     graph.do(f"shell echo 0; exec {TENANT}", "fill 64", "serve")
     assert_keeps(graph.mib, 24, seconds=1.5)
 
 
+@pytest.mark.at_once
 def test_a_helper_in_the_background_does_not_get_it_when_the_service_waits_for_another(rig, tmp_path):
     graph = Tenant(rig, "service", "fill 18", reserve="40M")
     answers = tmp_path / "answers"
@@ -160,12 +166,14 @@ def test_nor_does_one_whose_pages_leave_slowly(make_rig):
 
 
 @pytest.mark.known_bug("one-user-takes-all", shows="cannot reserve")
+@pytest.mark.at_once
 def test_by_default_one_user_leaves_another_something_to_reserve(rig):
     greedy = rig.spawn([*as_nobody(rig, reserve="60M"), "sh", "-c", "echo; read line"], **NOBODY)
     greedy.stdout.readline()
     execute([*as_nobody(rig, reserve="8M"), "true"], **{**NOBODY, "user": 65533})
 
 
+@pytest.mark.at_once
 def test_silent_callers_cost_the_daemon_few_threads(rig):
     def threads():
         return len(os.listdir(f"/proc/{rig.pid('host0')}/task"))

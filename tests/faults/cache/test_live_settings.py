@@ -1,5 +1,7 @@
 """`farfence set-host` changes a running host's cache and configured reservations, and the change lasts."""
 
+import pytest
+
 from local_cluster import MiB, wait_until
 from runs import restart_host, shell, terms_of
 from tenants import Tenant
@@ -35,6 +37,7 @@ def test_a_running_service_gains_and_loses_a_configured_reservation(rig):
     job.do("check")
 
 
+@pytest.mark.at_once
 def test_a_change_that_cannot_be_kept_is_refused_whole(rig):
     shell(rig, "graph", reserve="24M", headroom="16M")
     for words, cause in [("--cache 16M", "'graph' would get only"), ("--cache 32M", "'graph' would get only"),
@@ -48,6 +51,7 @@ def test_a_change_that_cannot_be_kept_is_refused_whole(rig):
     assert cache_mib(rig) == 64
 
 
+@pytest.mark.at_once
 def test_each_change_lasts_until_its_own_setting_is_edited(make_rig):
     rig = make_rig(reservations="graph=8M,old=8M")
     set_host(rig, "--cache", "96M", "--reserve", "graph=16M", "--unreserve", "old")

@@ -54,6 +54,7 @@ def test_a_runs_cap_bounds_write_backs_and_outlasts_a_restart(rig):
     assert explained_rate(rig) == RATE and "Paging is capped at 32.8 Mbit/s" in rig.cli("explain", "job").stdout
 
 
+@pytest.mark.at_once
 def test_a_capped_run_gives_way_to_a_reservation_at_full_speed(make_rig):
     """At its cap, the changed pages would take over a minute to leave."""
     rig = make_rig(cache="128M")

@@ -58,6 +58,7 @@ def reserved_by_pid(rig):
 
 
 @pytest.mark.parametrize("wrapper", WRAPPERS)
+@pytest.mark.at_once
 def test_a_busy_child_leaves_the_service_its_whole_reservation(rig, wrapper):
     """The service sleeps, so a page that it lost would stay lost."""
     pid = start_snapshot(rig, WRAPPERS[wrapper], limit=RESERVED)
@@ -91,6 +92,7 @@ def test_a_forking_service_keeps_its_pages_beside_busy_neighbours(rig):
     assert figures["forks"] > 0 and figures["resident_samples"] > 0 and figures["samples_below_reservation"] == 0
 
 
+@pytest.mark.at_once
 def test_workers_divide_the_reservation_if_told_to(rig):
     worker = shlex.join([str(CLIENTS / "neighbour"), "dirty", str(64 * MiB), "1"])
     server = rig.start(["sh", "-c", f"{worker} & {worker} & wait"], name="service", reserve=RESERVED, limit=RESERVED,
@@ -110,6 +112,7 @@ def test_a_stopped_neighbour_does_not_keep_a_service_from_restarting(rig):
     assert rig.verify()["samples_below_reservation"] == 0
 
 
+@pytest.mark.at_once
 def test_an_ended_runs_frames_go_to_another_reservation_at_once_and_to_others_later(rig):
     hog = rig.neighbour("dirty", 96)
     rig.run(["true"], name="first", reserve=RESERVED)

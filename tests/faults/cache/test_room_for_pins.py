@@ -4,6 +4,8 @@ import os
 import signal
 import time
 
+import pytest
+
 from local_cluster import wait_until
 from runs import ask, tell
 from tenants import Tenant, make_cgroup
@@ -28,6 +30,7 @@ def test_it_gets_its_share_from_a_job_that_keeps_writing_on_a_slow_link(make_rig
     wait_until(lambda: pinner.process.poll() is None and pinner.mib() >= 22, timeout=20, what="its pins")
 
 
+@pytest.mark.at_once
 def test_a_neighbour_in_its_cgroup_makes_room_for_its_pins(make_cgroup, make_rig):
     """Its overdraft, an eighth of the cache, is more than the cgroup has to spare."""
     cgroup, rig = make_cgroup(192), make_rig(cache="512M")
@@ -40,6 +43,7 @@ def test_a_neighbour_in_its_cgroup_makes_room_for_its_pins(make_cgroup, make_rig
     neighbour.do("check")
 
 
+@pytest.mark.at_once
 def test_pins_beyond_its_cgroups_room_cost_a_reserved_neighbour_nothing(make_cgroup, make_rig):
     cgroup, rig = make_cgroup(192), make_rig(cache="1G")
     service = Tenant(rig, "service", "fill 120", cgroup=cgroup, reserve="120M")

@@ -18,6 +18,8 @@ from runs import SHELL, ask, next_line, reserved_mib, restart_host, shell, stopp
 from tenants import crowded_cgroup, make_cgroup
 from users import NOBODY, as_nobody
 
+pytestmark = pytest.mark.at_once  # Shells stand for the services here.
+
 __all__ = ["make_cgroup"]
 
 

@@ -145,6 +145,7 @@ def test_limits_of_a_run_and_of_a_process(make_rig):
 
 @pytest.mark.parametrize("held_mib, call", [(0, "mmap.mmap(-1, 500 << 20, mmap.MAP_PRIVATE)"),
                                             (200, "os.fork() or os._exit(0)")], ids=["mmap", "fork"])
+@pytest.mark.at_once
 def test_a_call_waits_for_the_memory_that_donors_are_taking(make_rig, held_mib, call):
     rig = make_rig(donors=2, donor_mib=32 + held_mib * 5 // 4)
     script = f"import mmap, os; held = mmap.mmap(-1, {held_mib * MiB + 1}, mmap.MAP_PRIVATE); print('ready'); input()"

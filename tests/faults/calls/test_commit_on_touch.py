@@ -53,7 +53,7 @@ NO_MEMORY = "Cannot allocate memory"
 
 
 def start(rig, *lines, commit="touch", limit="2M", **terms):
-    prefix = rig.prefix(attach="at-once", limit=limit, commit=commit, **terms)
+    prefix = rig.prefix(limit=limit, commit=commit, **terms)
     program = rig.spawn([*prefix, sys.executable, "-c", PROGRAM], stderr=subprocess.PIPE)
     do(program, *lines)
     return program
@@ -101,6 +101,7 @@ def test_a_new_daemon_finds_the_pages_that_have_no_room(make_rig):
     wait_until(lambda: rig.partitions()[0]["resident_bytes"] >= 32 * MiB, what="its pages to be counted")
 
 
+@pytest.mark.at_once
 def test_the_librarys_commit_still_commits(make_rig):
     rig = make_rig(donor_mib=64, commit="touch")
     program = start(rig, "exec('import ctypes; library = ctypes.CDLL(None); place = ctypes.c_void_p()')")

@@ -215,6 +215,7 @@ def test_a_backup_beside_its_record_is_ignored(rig):
     assert ask(program, "read") == RIGHT
 
 
+@pytest.mark.at_once
 def test_a_state_from_before_an_allocation_is_not_served(rig):
     """The program has written nothing back."""
     program = rig.start([sys.executable, "-c", ALLOCATOR])
@@ -290,6 +291,7 @@ def test_a_child_gets_no_number_of_one_that_a_restored_state_lacks(rig):
     assert first and not repeated, f"{repeated} numbers were used again"
 
 
+@pytest.mark.at_once
 def test_donors_take_a_daemon_whose_state_is_several_starts_old(rig):
     def restart_often():
         for _ in range(3):

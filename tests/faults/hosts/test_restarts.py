@@ -106,6 +106,7 @@ def test_a_reservation_outlasts_it(rig):
     assert rig.verify()["samples_below_reservation"] == 0
 
 
+@pytest.mark.at_once
 def test_killed_while_a_script_starts_programs(rig):
     script = rig.start(["bash", "-ec", "echo; until read -t 0; do test $(/bin/echo x | cat) = x; done"])
     script.stdout.readline()

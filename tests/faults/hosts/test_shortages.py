@@ -46,6 +46,7 @@ def forbid_more_mappings(pid, spare_mib):
     resource.prlimit(pid, resource.RLIMIT_AS, (mapped + int(spare_mib * MiB), resource.RLIM_INFINITY))
 
 
+@pytest.mark.at_once
 def test_a_restart_short_of_descriptors_kills_nobody(rig):
     programs = [shell(rig, f"program{index}") for index in range(12)]
     most = len(descriptors_of(rig.pid("host0")))
@@ -61,6 +62,7 @@ def test_a_restart_short_of_descriptors_kills_nobody(rig):
     assert [ask(program, "/bin/echo served") for program in programs] == ["served"] * 12
 
 
+@pytest.mark.at_once
 def test_a_fork_returns_once_the_daemon_has_descriptors_again(rig):
     forker = rig.start([sys.executable, "-u", "-c", """
 import os, sys
@@ -85,6 +87,7 @@ for line in sys.stdin:
         assert next_line(forker, 10) == "returned"
 
 
+@pytest.mark.at_once
 def test_a_daemon_that_can_map_no_more_refuses_newcomers_and_serves_the_rest(rig):
     recorder = rig.recorder().do("work")
     forbid_more_mappings(rig.pid("host0"), spare_mib=32)
@@ -94,6 +97,7 @@ def test_a_daemon_that_can_map_no_more_refuses_newcomers_and_serves_the_rest(rig
     rig.verify()
 
 
+@pytest.mark.at_once
 def test_a_daemon_starts_no_thread_in_the_last_of_its_address_space(rig):
     recorder = rig.recorder().do("work")
     for _ in range(6):
@@ -113,6 +117,7 @@ def test_a_donor_that_can_start_no_thread_makes_do(make_rig):
     rig.verify()
 
 
+@pytest.mark.at_once
 def test_a_restarting_daemon_gives_the_room_of_a_program_that_ended_meanwhile(make_rig):
     rig = make_rig(donor_mib=1024)
     for index in range(46):

@@ -163,6 +163,7 @@ def test_a_host_that_is_heard_but_cannot_repair(rig, handicap):
     rig.verify()
 
 
+@pytest.mark.at_once
 def test_frees_do_not_pass_for_repair(make_rig):
     rig = make_rig(donors=3, donor_mib=1024)
     rig.clean_recorder(size=48 * MiB)

@@ -45,6 +45,7 @@ def start_hoarder(rig):
 
 
 @pytest.mark.parametrize("donors, donor_mib, commit", [(2, 128, "map"), (4, 96, "touch"), (10, 32, "map")])
+@pytest.mark.at_once
 def test_no_neighbour_takes_reserved_room_through_restarts_and_a_death(make_rig, donors, donor_mib, commit):
     rig = make_rig(donors=donors, hosts=2, donor_mib=donor_mib)
     service = start(rig, "service", reserve_room=ROOM, commit=commit)
@@ -66,6 +67,7 @@ def test_no_neighbour_takes_reserved_room_through_restarts_and_a_death(make_rig,
     rig.await_two_copies()
 
 
+@pytest.mark.at_once
 def test_room_reserved_with_three_copies_is_granted_with_two_until_a_third_fits(make_rig):
     rig = make_rig(donors=3, donor_mib=128)
     service = start(rig, "service", reserve_room=ROOM, copies=3)
@@ -77,6 +79,7 @@ def test_room_reserved_with_three_copies_is_granted_with_two_until_a_third_fits(
     rig.wait_for(lambda status: rig.entry(status, "donor1").get("committed_bytes", 0) >= PIECES * 4 * MiB)
 
 
+@pytest.mark.at_once
 def test_a_reservation_is_refused_unless_it_fits_and_can_be_changed(make_rig):
     rig = make_rig(donors=3, hosts=2, donor_mib=128)
     start(rig, "service")
@@ -94,6 +97,7 @@ def test_a_reservation_is_refused_unless_it_fits_and_can_be_changed(make_rig):
     assert hold(hoarder, 999) >= most
 
 
+@pytest.mark.at_once
 def test_configured_room_is_taken_once_it_fits_and_kept_without_a_run(make_rig):
     rig = make_rig(donors=3, hosts=2, donor_mib=128)
     hoarder = start_hoarder(rig)
@@ -111,6 +115,7 @@ def test_configured_room_is_taken_once_it_fits_and_kept_without_a_run(make_rig):
     assert hold(start(rig, "service"), PIECES) == PIECES
 
 
+@pytest.mark.at_once
 def test_status_shows_the_room_that_is_left_and_who_has_the_rest(make_rig):
     rig = make_rig(donors=3, hosts=2, donor_mib=128)
     job, service = start(rig, "job", host=1), start(rig, "service", **{"class": "latency"})

@@ -71,6 +71,7 @@ def test_two_donors_are_destroyed_at_once_among_other_faults(make_rig, seed):
     assert Kind.bus in exposed.events()["kind"]
 
 
+@pytest.mark.at_once
 def test_it_goes_on_with_two_says_so_and_gets_the_third_back(make_rig):
     def refusals():
         print("grow", file=grower.stdin, flush=True)

@@ -3,6 +3,8 @@
 import json
 import sys
 
+import pytest
+
 import store
 from history import Kind
 from local_cluster import MiB, wait_until
@@ -97,6 +99,7 @@ def test_a_scattered_process_is_gathered_once_the_fleet_has_grown(make_rig):
     rig.verify()
 
 
+@pytest.mark.at_once
 def test_clones_do_not_pile_up_on_one_pair_of_donors(make_rig):
     """One donor is the only source for a pair's repair. Ten groups crowd it, and the balancer may add a few."""
     rig = make_rig(donors=16, donor_mib=2048, cache="256M", group_size="4M")

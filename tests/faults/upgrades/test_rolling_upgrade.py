@@ -159,6 +159,7 @@ class Shell:
         return int(re.search(r"Seccomp_filters:\s+(\d+)", Path(f"/proc/{self.pid}/status").read_text())[1])
 
 
+@pytest.mark.at_once
 def test_a_run_keeps_its_filter_and_its_terms_from_library_to_library(make_machines, later):
     rig = make_machines(BUILD)
     old_run = Shell(rig, "old")
@@ -179,6 +180,7 @@ def test_a_run_keeps_its_filter_and_its_terms_from_library_to_library(make_machi
     assert re.search(rf"^{later_release.RELEASE} +0 +1 +0$", rig.cli("status").stdout, re.MULTILINE)
 
 
+@pytest.mark.at_once
 def test_an_earlier_daemon_keeps_what_a_later_one_has_recorded(make_machines, later):
     rig = make_machines(later)
     run = Shell(rig, "kept")
@@ -196,6 +198,7 @@ def test_an_earlier_daemon_keeps_what_a_later_one_has_recorded(make_machines, la
     run.check()
 
 
+@pytest.mark.at_once
 def test_terms_that_need_a_later_release_are_never_dropped(make_machines, later):
     rig = make_machines(later)
     recorder = rig.recorder("needy", plain=True, size=8 * MiB).do("work")

@@ -27,16 +27,10 @@ PARENTS = {"shell": ["sh", "-c", '"$@"; exit', "sh"], "large": LARGE_PARENT, "in
            "unlimited stack": ["prlimit", "--stack=unlimited", "env"]}
 
 
-class PagingAtOnce(Cluster):
-    """A small process has no filter to pass on."""
-
-    def prefix(self, **options):
-        return super().prefix(attach="at-once", **options)
-
-
 @pytest.fixture(scope="module")
 def cluster():
-    with PagingAtOnce(cache="64M", donor_size="2G") as cluster:
+    with Cluster(cache="64M", donor_size="2G") as cluster:
+        cluster.run_options["attach"] = "at-once"  # A small process has no filter to pass on.
         yield cluster
 
 
