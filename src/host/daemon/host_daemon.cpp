@@ -20,7 +20,6 @@
 #include "host/daemon/operators_port.h"
 #include "host/daemon/processes/later_features.h"
 #include "host/daemon/processes/owners.h"
-#include "host/state/numbering.h"
 #include "members/members_file.h"
 #include "net/address.h"
 #include "net/resolver.h"
@@ -63,8 +62,6 @@ void note_donors(const Fleet& fleet, Members& members) {
                        fmt::format("{:016x}", donor.identity));
   }
 }
-
-Duration time_asleep() { return machine_uptime() - clock_now().time_since_epoch(); }
 
 void wait_until(Duration between_looks, const std::function<bool()>& condition) {
   while (!condition()) std::this_thread::sleep_for(between_looks);
@@ -123,7 +120,6 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                              .scatters_up_to = options.scatters_up_to,
                              .group_extents = options.group_bytes / kExtentBytes,
                              .restoring = true,
-                             .time_asleep = time_asleep,
                              .wake = [&] { fleet_bell.ring(); }});
   LinkScheduler link(0);
   if (options.cache.fence) caller.gauge().report_to([&](double rate) { link.set_rate(rate); });

@@ -1,8 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <atomic>
-#include <functional>
 #include <map>
 #include <utility>
 
@@ -13,65 +11,90 @@ namespace farfence::host {
 
 // Whether a donor that this host cannot learn of may hold its pages.
 //
-// Donors know of each other only while they run. If every one has started since the host was out of touch for
-// long enough to be rescued, a donor may have joined, taken the last copies and stopped, with no witness
-// left. That time must be short both by this host's clock, which stops with a paused virtual machine, and by
-// the donor's date, which may be wrong either way.
+// Donors know of each other only while they run. If every one has started since the host last had the whole
+// list, a donor may have joined, taken the last copies and stopped, with nobody left to tell. No clock can
+// rule that out, since a paused machine's stop with it. So the list must come from a *witness*: a donor that
+// has run without a break since the host had the list from another witness, or had nothing to lose.
 class BlindSpell {
  public:
-  // `rest` is the time between heartbeats to a donor that has copies.
-  BlindSpell(HostRecord& record, Duration rest, std::function<Duration()> time_asleep)
-      : informed_at_(record.informed_at),
-        date_lead_(record.date_lead),
-        time_asleep_(std::move(time_asleep)),
-        too_short_for_rescue_(wire::kHostAwayAfter - rest) {}
+  explicit BlindSpell(HostRecord& record) : record_(record) {}
 
-  [[nodiscard]] bool lasts() const { return lasts_; }
+  [[nodiscard]] bool lasts() const {
+    return has_newcomers() &&
+           std::ranges::none_of(std::span(record_.donors).first(record_.donor_count),
+                                [](const DonorRecord& donor) { return !donor.gone && donor.witness != 0; });
+  }
 
-  void on_answer(DonorIndex index, const wire::DonorInfo& donor, Instant now) {
-    const Instant informed_at = informed_at_;
-    const Duration elapsed = now + time_asleep_() - informed_at;
-    const Duration lead =
-        std::clamp<Duration>(donor.date, {}, kLatestDate) - (informed_at + elapsed).time_since_epoch();
-    const Duration earlier_lead = leads_.try_emplace(index, date_lead_).first->second;
-    const Duration out_of_touch = std::max(elapsed, std::chrono::abs(elapsed + lead - earlier_lead));
-    lasts_ = informed_at != Instant() && out_of_touch - too_short_for_rescue_ >= donor.uptime;
-    leads_in_doubt_[index] = lead;
-    if (lasts_) return;
-    note_informed(now);
-    date_lead_ = lead;
+  // Whether that donor's list would make witnesses of others.
+  [[nodiscard]] bool wants_list_of(DonorIndex donor) const { return is_witness(donor) && has_newcomers(); }
+
+  void on_new_copy(Instant now) {
+    if (has_nothing_to_lose()) record_.informed_at = std::max(now, Instant(1ns));
+  }
+
+  // `last_request` is the host's, to any donor.
+  void on_answer(DonorIndex donor, const wire::DonorInfo& info, uint64_t last_request, Instant now) {
+    const uint64_t life = life_of(info);
+    std::atomic<uint64_t>& witness = record_.donors[donor].witness;
+    if (has_nothing_to_lose()) witness = life;
+    if (witness == life || newcomers_[donor].life == life) return;
+    witness = 0;
+    newcomers_[donor] = {life, last_request};
+    doubted_at_ = now;
+  }
+
+  // That donor has given its whole list, in answer to that request.
+  void on_list(DonorIndex donor, uint64_t request) {
+    if (is_witness(donor)) admit_those_heard_before(request);
   }
 
   // Once every extent has two copies, no other holder matters. Partitions need a while to notice that one has
   // not, and a pause gives them none.
   void on_tick(bool all_safe, Instant now) {
-    const Instant with_sleep = now + time_asleep_();
-    const bool paused = with_sleep - std::exchange(ticked_at_, with_sleep) >= too_short_for_rescue_;
-    if (!lasts_ || !all_safe || paused) doubted_at_ = now;
-    if (now - doubted_at_ >= wire::kHostAwayAfter) end(now);
+    const bool paused = now - std::exchange(ticked_at_, now) >= kLeastPause;
+    if (!all_safe || paused) doubted_at_ = now;
+    if (now - doubted_at_ >= kTimeToNotice) end();
   }
 
-  void end(Instant now) {
-    if (std::exchange(lasts_, false)) note_informed(now);
+  void end() { admit_those_heard_before(UINT64_MAX); }
+
+  // Another donor has this index from now on.
+  void reset(DonorIndex donor) {
+    record_.donors[donor].witness = 0;
+    newcomers_.erase(donor);
   }
 
  private:
-  static constexpr Duration kLatestDate = std::chrono::years(200);
+  static constexpr Duration kLeastPause = 8s;
+  static constexpr Duration kTimeToNotice = 10s;
 
-  // So a donor whose date is wrong raises the doubt only once.
-  void note_informed(Instant now) {
-    informed_at_ = now + time_asleep_();
-    for (const auto& [index, lead] : std::exchange(leads_in_doubt_, {})) date_lead_ = leads_[index] = lead;
+  struct Newcomer {
+    uint64_t life = 0;
+    uint64_t last_request = 0;  // When it was first heard.
+  };
+
+  // Tells one start of a donor from another. The instant serves only as a name. Never zero.
+  static uint64_t life_of(const wire::DonorInfo& info) {
+    return scramble(info.identity + (info.clock - info.uptime).time_since_epoch().count()) | 1;
   }
 
-  std::atomic<Instant>& informed_at_;  // This and `ticked_at_` count the machine's suspensions, as donors do.
-  // How far each donor's date was then ahead of this host's clock. A newcomer is measured by the last one's.
-  std::map<DonorIndex, Duration> leads_;
-  std::atomic<Duration>& date_lead_;
-  std::map<DonorIndex, Duration> leads_in_doubt_;
-  const std::function<Duration()> time_asleep_;
-  const Duration too_short_for_rescue_;
-  bool lasts_ = false;
+  [[nodiscard]] bool has_nothing_to_lose() const { return record_.informed_at.load() == Instant(); }
+  [[nodiscard]] bool is_witness(DonorIndex donor) const { return record_.donors[donor].witness != 0; }
+  [[nodiscard]] bool has_newcomers() const {
+    return std::ranges::any_of(newcomers_,
+                               [&](const auto& entry) { return !record_.donors[entry.first].gone; });
+  }
+
+  void admit_those_heard_before(uint64_t request) {
+    std::erase_if(newcomers_, [&](const auto& entry) {
+      if (entry.second.last_request >= request) return false;
+      record_.donors[entry.first].witness = entry.second.life;
+      return true;
+    });
+  }
+
+  HostRecord& record_;
+  std::map<DonorIndex, Newcomer> newcomers_;  // Heard, but no witnesses yet.
   Instant ticked_at_{};
   Instant doubted_at_{};
 };

@@ -24,9 +24,7 @@ struct FleetOptions {
   // journal/groups.md.
   size_t scatters_up_to = wire::kMostDonorsToScatterOver;
   size_t group_extents = (size_t{16} << 30) / kExtentBytes;
-  bool restoring = false;  // Partitions are still to be restored after the first tick.
-  // How long the machine has been suspended in all, which the instants that the fleet is told leave out.
-  std::function<Duration()> time_asleep = [] { return Duration::zero(); };
+  bool restoring = false;      // Partitions are still to be restored after the first tick.
   std::function<void()> wake;  // Asks for a tick. Called from any thread; must not block.
 };
 

@@ -434,24 +434,52 @@ TEST_F(FleetTest, ACopyWhoseGrantWentUnansweredIsNotFreedUnseen) {
   EXPECT_EQ(donors_.at(third).frees, 0);
 }
 
-TEST(BlindSpell, AWrongDateNeitherHidesOneNorKeepsItGoing) {
-  const Mapping record = Mapping::zeroed(sizeof(HostRecord));
-  BlindSpell spell(*record.as<HostRecord>(), 2s, [] { return Duration(); });
-  const auto lasts_after = [&](DonorIndex donor, Duration now, Duration uptime, Duration date) {
-    spell.on_answer(donor, {.uptime = uptime, .date = date}, Instant(now));
-    return spell.lasts();
-  };
-  EXPECT_FALSE(lasts_after(0, 100s, 10s, 1h));
-  EXPECT_TRUE(lasts_after(1, 101s, 1s, 9h));  // A newcomer's clock is ahead, or this host was paused.
-  EXPECT_FALSE(lasts_after(0, 102s, 12s, 1h + 2s));
-  EXPECT_FALSE(lasts_after(1, 103s, 3s, 9h + 2s));
-  EXPECT_FALSE(lasts_after(0, 104s, 14s, 1h + 4s));
-  EXPECT_FALSE(lasts_after(1, 104s, 4s, 9h + 3s));
-  // The host is paused for ten minutes, and all donors restart.
-  EXPECT_TRUE(lasts_after(0, 105s, 1s, 1h + 10min));
-  EXPECT_TRUE(lasts_after(1, 105s, 1s, 9h + 10min));
-  EXPECT_TRUE(lasts_after(2, 105s, 1s, 1h + 10min));
-  EXPECT_TRUE(lasts_after(0, 200s, 1s, 1s));
+class BlindSpellTest : public testing::Test {
+ protected:
+  BlindSpellTest() {
+    record_.as<HostRecord>()->donor_count = 2;
+    hear(0, 10s);
+    hear(1, 10s);
+    spell_.on_new_copy(kNow);
+  }
+
+  // No clock or date ever moves.
+  void hear(DonorIndex donor, Duration uptime, std::optional<uint64_t> request = {}) {
+    spell_.on_answer(donor, {.clock = kNow, .uptime = uptime, .date = 1h}, ++last_request_, kNow);
+    spell_.on_list(donor, request.value_or(last_request_));
+  }
+
+  static constexpr Instant kNow{100s};
+  Mapping record_ = Mapping::zeroed(sizeof(HostRecord));
+  BlindSpell spell_{*record_.as<HostRecord>()};
+  uint64_t last_request_ = 0;
+};
+
+TEST_F(BlindSpellTest, BeginsWhenAllRestartWhateverTheClocksSay) {
+  hear(0, 5s);
+  hear(1, 5s);
+  hear(0, 5s);
+  EXPECT_TRUE(spell_.lasts());
+  spell_.end();
+  hear(1, 5s);
+  EXPECT_FALSE(spell_.lasts());
+}
+
+TEST_F(BlindSpellTest, DonorsThatRestartInTurnRemainWitnesses) {
+  hear(0, 5s);
+  EXPECT_TRUE(spell_.wants_list_of(1));
+  hear(1, 10s);
+  EXPECT_FALSE(spell_.wants_list_of(1));
+  hear(1, 5s);
+  EXPECT_FALSE(spell_.lasts());
+}
+
+TEST_F(BlindSpellTest, AListFromBeforeAPauseMakesNoWitness) {
+  const uint64_t before_the_pause = ++last_request_;
+  hear(0, 5s);
+  hear(1, 10s, before_the_pause);
+  hear(1, 5s);
+  EXPECT_TRUE(spell_.lasts());
 }
 
 TEST(Numbering, ARestoredStateSkipsTheVersionsSinceWhateverTheDate) {

@@ -25,6 +25,7 @@ void HostCopies::restore(std::span<const CopyRef> copies) {
 }
 
 CopyRef HostCopies::register_copy(DonorIndex donor) {
+  blind_spell_.on_new_copy(state_.last_tick);
   wire::CopyId id = ++state_.record.last_copy;
   while (registers_[donor].knows(id)) id = ++state_.record.last_copy;  // A stray may have any name.
   registers_[donor].add(id);
@@ -110,17 +111,27 @@ bool HostCopies::may_have_unknown_donors() const {
 
 void HostCopies::forget_unknown_donors() {
   const std::lock_guard lock(state_.mutex);
-  blind_spell_.end(state_.last_tick);
+  blind_spell_.end();
 }
 
 void HostCopies::reset(DonorIndex donor) {
   registers_.resize(state_.view.size());
   registers_[donor] = {};
+  blind_spell_.reset(donor);
 }
 
 void HostCopies::tick(bool all_safe, Instant now) {
   blind_spell_.on_tick(all_safe, now);
-  for (size_t donor = 0; donor < registers_.size(); ++donor) settle_partings(static_cast<DonorIndex>(donor));
+  for (size_t donor = 0; donor < registers_.size(); ++donor) {
+    consult_witness(static_cast<DonorIndex>(donor));
+    settle_partings(static_cast<DonorIndex>(donor));
+  }
+}
+
+// At once, since it may be the next to restart.
+void HostCopies::consult_witness(DonorIndex donor) {
+  if (!state_.words[donor].lists_more) blind_spell_.on_list(donor, state_.words[donor].heartbeat);
+  if (blind_spell_.wants_list_of(donor)) watch_.pulse_of(donor).hurry({});
 }
 
 // Until every partition is restored, their copies would pass for strays.
@@ -132,7 +143,7 @@ Instant HostCopies::send_to(DonorIndex donor, Instant now) {
 
 void HostCopies::on_heartbeat(DonorIndex donor, const wire::DonorInfo& info, uint64_t generation,
                               Instant now) {
-  blind_spell_.on_answer(donor, info, now);
+  blind_spell_.on_answer(donor, info, state_.last_request, now);
   if (state_.watching) registers_[donor].on_heartbeat(info, generation);
 }
 

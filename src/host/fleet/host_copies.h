@@ -62,6 +62,7 @@ class HostCopies {
   void on_freed(DonorIndex donor, Instant now) { registers_[donor].on_freed(now); }
 
  private:
+  void consult_witness(DonorIndex donor);
   void settle_partings(DonorIndex donor);
   void count_release(DonorIndex donor);
 
@@ -69,7 +70,7 @@ class HostCopies {
   DonorWatch& watch_;
   std::deque<CopyRegister> registers_;
   std::map<uint64_t, std::vector<Stray>> strays_;  // By the first ticket of an enrolled process.
-  BlindSpell blind_spell_{state_.record, DonorWatch::kRestWithCopies, state_.options.time_asleep};
+  BlindSpell blind_spell_{state_.record};
 };
 
 }  // namespace farfence::host

@@ -36,6 +36,7 @@ struct alignas(256) DonorRecord {
   // As last heard. A daemon that starts while the donor is dead must still keep room back for its repair.
   Name failure_domain;
   std::atomic<uint32_t> capacity_extents;  // As configured.
+  std::atomic<uint64_t> witness;           // Which start of it is one, or zero. See BlindSpell.
 };
 
 // Tells the file that a daemon was using from a copy of it.
@@ -61,8 +62,8 @@ struct HostRecord {
   std::atomic<wire::Version> last_version;
   std::atomic<wire::CopyId> last_copy;
   std::atomic<uint64_t> last_fork;
-  std::atomic<Instant> informed_at;  // See BlindSpell. Zero until a donor first answers.
-  std::atomic<Duration> date_lead;   // Of a donor's date over that clock.
+  std::atomic<Instant> informed_at;  // It knew every holder then. Zero until the first copy.
+  std::atomic<Duration> date_lead;   // Only release 0.6.0 uses it.
   std::atomic<uint32_t> donor_count;
   std::atomic<uint64_t> configured_copies;  // The room on donors that configured reservations hold.
   alignas(kPageBytes) std::array<DonorRecord, kMaxDonors> donors;

@@ -4,6 +4,7 @@ import signal
 import sys
 
 from local_cluster import BUILD, ROOT, farfence, flags, wait_until
+from losses import give_up_unknown_donors
 from record import PATIENCE
 from runs import ask, next_line
 from repair.test_rescue import count_copies
@@ -40,6 +41,7 @@ def test_a_child_inherits_a_lost_page_whether_or_not_its_parent_has_touched_it(m
     program = start_forker(rig)
     assert ask(program, "fork") == "1"
     rig.restart(*rig.donors, empty=True)
+    give_up_unknown_donors(rig)
     rig.await_problem("PAGES_LOST")
     assert ask(program, "fork") == ask(program, "touch") == str(-signal.SIGBUS)
 
@@ -57,6 +59,7 @@ def test_a_verdict_waits_for_an_address_that_a_donor_has_left_only_until_it_is_f
     rig.restart(*rig.donors, empty=True)
     await_waiting_for(rig, "donor2")
     rig.cli("forget", old, "--force")
+    give_up_unknown_donors(rig)
     rig.await_problem("PAGES_LOST")
 
 

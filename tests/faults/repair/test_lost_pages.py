@@ -6,6 +6,7 @@ import history
 import store
 from history import Kind
 from local_cluster import MiB
+from losses import give_up_unknown_donors
 
 
 def lost_pages(recorder):
@@ -60,6 +61,7 @@ def test_old_pages_are_not_served_even_if_no_others_are_left(make_rig):
     old.replace(rig.store("donor0"))
     rig.start_node("donor0")
     rig.start_node("donor1", empty=True)
+    give_up_unknown_donors(rig)
     assert len(lost_pages(recorder))
     rig.verify(loss=True)
 
@@ -74,5 +76,6 @@ def test_pages_are_lost_on_an_operators_word_and_not_on_a_timeout(make_rig):
     rig.outlast_grace()
     assert rig.status()["lost_bytes"] == 0 and Kind.bus not in recorder.events()["kind"]
     rig.cli("forget", "donor0", "--force")
+    give_up_unknown_donors(rig)
     assert len(lost_pages(recorder))
     rig.verify(loss=True)

@@ -7,6 +7,7 @@ import pytest
 import store
 from history import Kind
 from local_cluster import MiB, wait_until
+from losses import give_up_unknown_donors
 from record import PATIENCE
 from repair.test_rescue import await_rescue, destroy
 
@@ -92,6 +93,7 @@ def test_lost_pages_come_back_with_a_donor_that_was_forgotten(make_rig):
     rig.add_donor()
     rig.await_problem("SINGLE_COPY")
     rig.cli("forget", "donor0", "--force")
+    give_up_unknown_donors(rig)
     rig.await_problem("PAGES_LOST")
     rig.await_two_copies()
     rig.restart("host0")

@@ -6,6 +6,7 @@ import pytest
 
 from history import Kind
 from local_cluster import flags, wait_until
+from losses import give_up_unknown_donors
 from record import PATIENCE
 from rig import Rig
 from repair.test_rescue import await_rescue, destroy
@@ -57,3 +58,16 @@ def test_a_last_holder_that_nobody_remembers_is_waited_for(own_network, make_clu
         rig.cli("forget", "unknown-donors", "--force")
         wait_until(has_bus_error, PATIENCE)
     rig.verify(loss=not returns)
+
+
+def test_a_gap_that_every_clock_calls_short_proves_no_loss(make_rig):
+    """A host that was paused for long sees just this, if the donors' dates have fallen behind by as much."""
+    rig = make_rig(donors=2)
+    recorder = rig.clean_recorder()
+    rig.restart(*rig.donors, empty=True)
+    recorder.tell("sweep")
+    status = rig.wait_for(lambda status: status["lost_bytes"]
+                          or "unknown-donors" in (rig.entry(status, "host0").get("blocked_reason") or ""))
+    assert not status["lost_bytes"], "pages are called lost"
+    give_up_unknown_donors(rig)
+    rig.verify(loss=True)

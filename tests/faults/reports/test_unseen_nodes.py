@@ -7,6 +7,7 @@ import signal
 
 from holder import Holder
 from local_cluster import ROOT, execute, wait_until
+from losses import give_up_unknown_donors
 from repair.test_rescue import OneSeed
 
 
@@ -31,6 +32,7 @@ def test_a_loss_is_reported_after_its_victim_and_its_daemon_have_died(make_rig):
     rig = make_rig(donors=2)
     victim = Holder(rig, name="victim").process
     rig.restart(*rig.donors, empty=True)
+    give_up_unknown_donors(rig)
     print(file=victim.stdin, flush=True)
     wait_until(lambda: victim.poll() == -signal.SIGBUS)
     rig.restart("host0")

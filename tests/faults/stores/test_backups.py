@@ -7,6 +7,7 @@ import pytest
 
 import store
 from local_cluster import execute, wait_until
+from losses import give_up_unknown_donors
 from record import PATIENCE
 from runs import ask, next_line
 
@@ -54,6 +55,7 @@ def test_a_backups_records_are_older_than_its_pages(make_rig, good_copy):
     rig.start_node("donor0")
     wait_until(lambda: rig.node("donor0").get("counters", {}).get("pages_damaged"), what="foreign pages to be found")
     if good_copy == "is gone":
+        give_up_unknown_donors(rig)
         wait_until(lambda: rig.node("host0").get("lost_bytes_total"), PATIENCE, what="the loss to be reported")
         return
     rig.await_health()

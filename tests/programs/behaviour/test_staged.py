@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import BUILD, MiB, execute
+from losses import give_up_unknown_donors
 from machines import LINUX_6_12, after, faking
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
@@ -57,6 +58,7 @@ def test_mremap_of_lost_pages_fails(make_cluster, tmp_path):
     await_waiting(program)
     cluster.kill("donor0")
     cluster.restart("donor1", empty=True)
+    give_up_unknown_donors(cluster)
     cluster.wait_for(lambda status: status["lost_bytes"])
     program.communicate("\n", timeout=120)
     assert program.returncode == 0
