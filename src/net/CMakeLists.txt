@@ -1,5 +1,5 @@
 add_library(farfence_net STATIC
-  address.cpp caller.cpp cluster_keys.cpp delay_line.cpp envelope.cpp handshake.cpp inbox.cpp injected_link.cpp link_gauge.cpp listener.cpp
+  address.cpp caller.cpp cluster_keys.cpp delay_line.cpp envelope.cpp flows.cpp handshake.cpp inbox.cpp injected_link.cpp link_gauge.cpp listener.cpp
   loss_limit.cpp mark_finder.cpp outbound.cpp peer.cpp rate_finder.cpp reassembly.cpp resolver.cpp session_table.cpp steering.cpp udp_socket.cpp waiter.cpp)
 target_link_libraries(farfence_net PUBLIC farfence_crypto absl::flat_hash_map)
 

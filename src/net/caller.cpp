@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "crypto/key_agreement.h"
-#include "net/dead_flow.h"
+#include "net/flows.h"
 #include "net/inbox.h"
 #include "net/outbound.h"
 #include "net/peer.h"
@@ -48,7 +48,14 @@ struct Route {
   std::deque<WaitingRequest> waiting;
   Instant probe_at = kNever;
   MissedReplies missed;
-  DeadFlow bulk_flow;
+  Flow main_flow;  // To the listener's address.
+  Flow bulk_flow;
+
+  Flow& flow_of(Traffic traffic) { return traffic == Traffic::bulk ? bulk_flow : main_flow; }
+  [[nodiscard]] Address address_for(Traffic traffic) const {
+    const uint32_t own_port = session->ports[traffic];
+    return {listener.ip, own_port != 0 ? own_port : listener.port};
+  }
 };
 
 // What a port inherits from the last one that had its index: the lanes' counters must go on rising.
@@ -126,35 +133,33 @@ class UdpCaller final : public Caller {
 
 class UdpCallerPort final : public CallerPort, Gate {
  public:
-  UdpCallerPort(UdpCaller& caller, Seat seat, UdpSocket socket, InjectedLink* link)
-      : caller_(caller), seat_(std::move(seat)), socket_(std::move(socket)), link_(link) {}
+  UdpCallerPort(UdpCaller& caller, Seat seat, std::unique_ptr<Flows> flows, InjectedLink* link)
+      : caller_(caller), seat_(std::move(seat)), flows_(std::move(flows)), link_(link) {}
 
   ~UdpCallerPort() override {
     for (auto& [address, route] : seat_.by_address) {
       route->waiting.clear();
       route->step_sent_at = {};
       route->probe_at = kNever;
-      route->bulk_flow = {};
     }
+    flows_.reset();
     caller_.vacate(std::move(seat_));
   }
 
   void send(Address to, Traffic traffic, Bytes head, Bytes payload) override {
-    socket_.reach(to.ip);
-    socket_.set_class(traffic);
     Route& route = route_to(to);
     if (join_session(route)) {
-      if (traffic == Traffic::bulk &&
-          route.bulk_flow.on_request(route.session->bulk_answered_at, clock_now()))
-        socket_.change_port();
+      flows_->on_request(route.flow_of(traffic), to.ip);
       send_now(route, traffic, head, payload);
     } else {
+      flows_->on_request(route.main_flow, to.ip);
       wait_for_session(route, traffic, head, payload);
     }
+    chase_at_ = std::min({chase_at_, route.main_flow.review_at, route.bulk_flow.review_at});
   }
 
   std::optional<Reply> receive() override {
-    while (const std::optional<Delivery> got = inbox_.receive(*this)) {
+    while (const std::optional<Delivery> got = next_delivery()) {
       if (traffic_of(got->lane) == Traffic::control) return Reply{got->from, got->message};
       const Duration transit(static_cast<int32_t>(stamp_of(got->arrived) - got->stamp_ns));
       if (traffic_of(got->lane) == Traffic::bulk) measure(*got, transit);
@@ -164,10 +169,27 @@ class UdpCallerPort final : public CallerPort, Gate {
     return std::nullopt;
   }
 
-  [[nodiscard]] int fd() const override { return socket_.fd(); }
+  [[nodiscard]] int fd() const override { return flows_->fd(); }
   [[nodiscard]] Instant next_due() const override { return std::min(inbox_.next_due(), chase_at_); }
 
  private:
+  // The inbox stays with a detour until it has taken all from there.
+  std::optional<Delivery> next_delivery() {
+    if (&inbox_.socket() != &flows_->home()) {
+      if (auto got = inbox_.receive(*this)) return got;
+      inbox_.turn_to(flows_->home());
+    }
+    if (auto got = inbox_.receive(*this)) return got;
+    const UdpSocket* detour = flows_->readable_detour();
+    if (detour == nullptr) return std::nullopt;
+    inbox_.turn_to(*detour);
+    auto got = inbox_.receive(*this);
+    if (!got) inbox_.turn_to(flows_->home());
+    return got;
+  }
+
+  UdpSocket& socket_for(Route& route, Traffic traffic) { return flows_->socket_of(route.flow_of(traffic)); }
+
   Route& route_to(Address listener) {
     auto& route = seat_.by_address[listener];
     if (!route) route = std::make_unique<Route>(listener, caller_.peer_at(listener));
@@ -184,53 +206,60 @@ class UdpCallerPort final : public CallerPort, Gate {
     route.session = std::move(session);
     route.lanes = {};
     route.missed = {};
-    route.bulk_flow = {};
+    route.main_flow.doubt = route.bulk_flow.doubt = {};
     route.step_sent_at = {};
     for (const WaitingRequest& request : route.waiting) send_now(route, request.traffic, request.message, {});
     route.waiting.clear();
     return true;
   }
 
-  Outbound next_message(Route& route, Traffic traffic, Address to, Purpose purpose, Bytes head,
-                        Bytes payload) const {
-    const uint64_t counter = ++route.lanes[traffic].sent;
-    return {to, purpose, lane_of(seat_.index, traffic), counter, socket_.address().port, head, payload};
+  Outbound next_message(Route& route, Traffic traffic, Purpose purpose, Bytes head, Bytes payload) const {
+    return {.to = route.address_for(traffic),
+            .purpose = purpose,
+            .lane = lane_of(seat_.index, traffic),
+            .counter = ++route.lanes[traffic].sent,
+            .head = head,
+            .payload = payload};
+  }
+
+  static void send_from(UdpSocket& socket, InjectedLink* link, Route& route, Outbound message) {
+    socket.set_class(traffic_of(message.lane));
+    message.callers_port = socket.address().port;
+    transmit(socket, link, *route.session, message);
   }
 
   void send_now(Route& route, Traffic traffic, Bytes head, Bytes payload) {
-    const uint32_t own_port = route.session->ports[traffic];
-    const Address to{route.listener.ip, own_port != 0 ? own_port : route.listener.port};
     std::atomic<bool>& narrow = route.session->path.narrow;
     const bool probing =
         (route.missed.on_request() || narrow) && route.session->probes.take_turn(clock_now());
     if (probing) narrow = true;
     const Purpose purpose = narrow ? Purpose::narrow_request : Purpose::request;
-    Outbound message = next_message(route, traffic, to, purpose, head, payload);
+    Outbound message = next_message(route, traffic, purpose, head, payload);
     if (traffic != Traffic::control) stamp(message, route, traffic);
-    transmit(socket_, link_, *route.session, message);
-    if (to != route.listener && route.probe_at == kNever) {
+    send_from(socket_for(route, traffic), link_, route, message);
+    if (message.to != route.listener && route.probe_at == kNever) {
       route.probe_at = clock_now() + kProbeAfter;
       chase_at_ = std::min(chase_at_, route.probe_at);
     }
     if (probing) probe_path(route);
-    if (traffic == Traffic::bulk) ping_if_due(route, to);
+    if (traffic == Traffic::bulk) ping_if_due(route);
     caller_.note_path(*route.session);
   }
 
-  void ping_if_due(Route& route, Address to) {
+  void ping_if_due(Route& route) {
     const std::optional<MarkFinder::Pair> pair =
         caller_.gauge().marks().take_pair(caller_.gauge().rate(), clock_now());
     if (!pair) return;
     for (const MarkFinder::Ping& ping : *pair) {
-      Outbound message = next_message(route, Traffic::bulk, to, Purpose::ping, bytes_of(ping), {});
+      Outbound message = next_message(route, Traffic::bulk, Purpose::ping, bytes_of(ping), {});
       message.marked_alone = ping.marked != 0;
       message.stamp_ns = stamp_of(clock_now());
-      transmit(socket_, link_, *route.session, message);
+      send_from(socket_for(route, Traffic::bulk), link_, route, message);
     }
   }
 
   void stamp(Outbound& request, Route& route, Traffic traffic) {
-    socket_.note_arrivals();
+    socket_for(route, traffic).note_arrivals();
     const Instant now = clock_now();
     request.stamp_ns = stamp_of(now);
     if (traffic != Traffic::bulk) return;
@@ -251,9 +280,17 @@ class UdpCallerPort final : public CallerPort, Gate {
   }
 
   void probe_path(Route& route) {
-    transmit(socket_, nullptr, *route.session,
-             next_message(route, Traffic::control, route.listener, Purpose::path_probe, {},
-                          padding_for(route.session->path)));
+    send_from(
+        socket_for(route, Traffic::control), nullptr, route,
+        next_message(route, Traffic::control, Purpose::path_probe, {}, padding_for(route.session->path)));
+  }
+
+  // The echo of an empty ping brings the flow home.
+  void review_detour(Route& route, Traffic traffic, Instant now) {
+    Flow& flow = route.flow_of(traffic);
+    if (flow.review_at <= now && flows_->review(flow, now) && route.session)
+      send_from(flows_->home(), nullptr, route, next_message(route, traffic, Purpose::ping, {}, {}));
+    chase_at_ = std::min(chase_at_, flow.review_at);
   }
 
   void wait_for_session(Route& route, Traffic traffic, Bytes head, Bytes payload) {
@@ -272,18 +309,21 @@ class UdpCallerPort final : public CallerPort, Gate {
     for (auto& [address, route] : seat_.by_address) {
       if (route->probe_at <= now) probe(*route);
       retry_handshake(*route, now);
+      for (const Traffic traffic : {Traffic::control, Traffic::bulk}) review_detour(*route, traffic, now);
       chase_at_ = std::min(chase_at_, route->probe_at);
     }
   }
 
   void probe(Route& route) {
-    socket_.send(route.listener, least_part_of({.purpose = Purpose::probe, .token = route.session->id()}));
+    socket_for(route, Traffic::control)
+        .send(route.listener, least_part_of({.purpose = Purpose::probe, .token = route.session->id()}));
     route.probe_at = kNever;
   }
 
   void retry_handshake(Route& route, Instant now) {
     std::erase_if(route.waiting, [&](const WaitingRequest& request) { return request.expires_at <= now; });
     if (route.waiting.empty() || join_session(route)) return;
+    flows_->on_request(route.main_flow, route.listener.ip);
     send_step_unless_recent(route);
     chase_at_ = std::min(chase_at_, now + kStepRetry);
   }
@@ -296,7 +336,9 @@ class UdpCallerPort final : public CallerPort, Gate {
     const HandshakeDatagram step = route.peer.next_step();
     route.step_token = step.envelope.token;
     route.step_sent_at = clock_now();
-    socket_.send(route.listener, step.bytes());
+    UdpSocket& socket = socket_for(route, Traffic::control);
+    socket.set_class(Traffic::control);
+    socket.send(route.listener, step.bytes());
   }
 
   // Goes by tokens, not by the sender's address: a listener with several may answer from any.
@@ -323,10 +365,12 @@ class UdpCallerPort final : public CallerPort, Gate {
     const Envelope& envelope = last.envelope;
     ReplayWindow& window = screened_->lanes[traffic_of(envelope.lane)].received;
     const uint64_t highest = window.highest();
-    if (!screened_->session->verify(last, socket_.address().port, message) ||
+    if (!screened_->session->verify(last, inbox_.socket().address().port, message) ||
         !window.admit(envelope.counter)) {
       return std::nullopt;
     }
+    flows_->on_answer(screened_->flow_of(traffic_of(envelope.lane)), inbox_.socket());
+    if (envelope.purpose == Purpose::ping_echo && message.empty()) return std::nullopt;
     CallerSession& session = *screened_->session;
     if (envelope.purpose == Purpose::path_echo) {
       session.path.narrow = false;
@@ -334,13 +378,8 @@ class UdpCallerPort final : public CallerPort, Gate {
       return std::nullopt;
     }
     if (session.path.narrow) session.probes.on_narrow_reply();
-    if (traffic_of(envelope.lane) == Traffic::bulk) {
-      screened_->bulk_flow.on_reply();
+    if (traffic_of(envelope.lane) == Traffic::bulk)
       session.transits.losses.on_message(envelope.counter, highest);
-      session.bulk_answered_at.store(clock_now(), std::memory_order_relaxed);
-    } else {
-      screened_->bulk_flow.on_urgent_reply();
-    }
     screened_->missed.on_reply();
     screened_->probe_at = kNever;
     return Delivery{message, screened_->listener, envelope.token, envelope.lane};
@@ -348,17 +387,17 @@ class UdpCallerPort final : public CallerPort, Gate {
 
   UdpCaller& caller_;
   Seat seat_;
-  UdpSocket socket_;
+  std::unique_ptr<Flows> flows_;
   InjectedLink* link_;
   Reassembly reassembly_{kMaxPartialReplies};
-  Inbox inbox_{socket_, reassembly_, link_};
+  Inbox inbox_{flows_->home(), reassembly_, link_};
   Route* screened_ = nullptr;
   Instant chase_at_ = kNever;
 };
 
 Result<std::unique_ptr<CallerPort>> UdpCaller::open_port() {
-  auto socket = UdpSocket::bind({bind_ip_, 0});
-  FARFENCE_TRY(socket);
+  auto flows = Flows::open(bind_ip_);
+  FARFENCE_TRY(flows);
   const std::scoped_lock lock(mutex_);
   if (free_seats_.empty()) {
     if (seat_count_ == kMaxPortsPerCaller)
@@ -366,7 +405,7 @@ Result<std::unique_ptr<CallerPort>> UdpCaller::open_port() {
     free_seats_.push_back({.index = seat_count_++});
   }
   auto port =
-      std::make_unique<UdpCallerPort>(*this, std::move(free_seats_.back()), std::move(*socket), link_.get());
+      std::make_unique<UdpCallerPort>(*this, std::move(free_seats_.back()), std::move(*flows), link_.get());
   free_seats_.pop_back();
   return port;
 }

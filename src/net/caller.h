@@ -32,7 +32,7 @@ struct Reply {
   Duration transit{};              // Likewise: how long it and its request were on their way.
 };
 
-// One socket, used by one thread at a time. No call blocks. A send may replace the socket behind `fd`.
+// For one thread at a time. No call blocks. Any call may replace what is behind `fd`; see flows.h.
 class CallerPort : public Sender {
  public:
   virtual std::optional<Reply> receive() = 0;

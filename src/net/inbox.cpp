@@ -31,9 +31,9 @@ std::optional<Delivery> Inbox::receive(Gate& gate) {
 // Asking the kernel for times of arrival slows a service's miss, and a thread that polls knows them anyway.
 void Inbox::read_socket() {
   const Instant now = clock_now();
-  const bool knows_arrival = socket_.traffic() == Traffic::urgent && now - found_empty_at_ < kJustNow;
+  const bool knows_arrival = socket_->traffic() == Traffic::urgent && now - found_empty_at_ < kJustNow;
   if (knows_arrival) arrived_ = found_empty_at_;
-  unread_ = socket_.receive(*received_, from_, knows_arrival ? nullptr : &arrived_);
+  unread_ = socket_->receive(*received_, from_, knows_arrival ? nullptr : &arrived_);
   if (unread_.empty()) found_empty_at_ = now;
 }
 

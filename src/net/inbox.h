@@ -21,17 +21,21 @@ class Inbox {
  public:
   // Ports that share a socket share its reassembly too. `link` may be null.
   Inbox(const UdpSocket& socket, Reassembly& reassembly, InjectedLink* link)
-      : socket_(socket), reassembly_(reassembly), has_link_(link != nullptr), delay_line_(link) {}
+      : socket_(&socket), reassembly_(reassembly), has_link_(link != nullptr), delay_line_(link) {}
 
   // The message is valid until the next call.
   std::optional<Delivery> receive(Gate& gate);
   [[nodiscard]] Instant next_due() const { return unread_.empty() ? delay_line_.next_due() : Instant{}; }
 
+  [[nodiscard]] const UdpSocket& socket() const { return *socket_; }
+  // Only when receive has just given nothing.
+  void turn_to(const UdpSocket& socket) { socket_ = &socket; }
+
  private:
   void read_socket();
   std::optional<Delivery> examine(const Piece& piece, Gate& gate);
 
-  const UdpSocket& socket_;
+  const UdpSocket* socket_;
   Reassembly& reassembly_;
   const bool has_link_;
   DelayLine delay_line_;

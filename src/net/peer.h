@@ -28,8 +28,7 @@ struct CallerSession : Session {
   [[nodiscard]] bool is_over() const { return lost.load(std::memory_order_acquire) || key_is_removed(); }
 
   const ListenersPorts ports;
-  std::atomic<bool> lost = false;           // By the listener.
-  std::atomic<Instant> bulk_answered_at{};  // To any port.
+  std::atomic<bool> lost = false;  // By the listener.
   PathProbes probes;
   Transits transits;
 };

@@ -138,15 +138,14 @@ Result<UdpSocket> UdpSocket::set_up(Fd fd, Address address) {
   return UdpSocket(std::move(fd), name.address());
 }
 
-void UdpSocket::change_port() { reopen(is_dual_); }
-
-void UdpSocket::reopen(bool dual) {
-  const auto other = bind({dual ? Ip() : address_.ip, 0});
-  if (!other || dup3(other->fd(), fd(), O_CLOEXEC) < 0) return;
+bool UdpSocket::become_dual() {
+  const auto other = bind({Ip(), 0});
+  if (!other || dup3(other->fd(), fd(), O_CLOEXEC) < 0) return false;
   address_.port = other->address_.port;
-  is_dual_ = dual;
+  is_dual_ = true;
   notes_arrivals_ = false;
   set_class(std::exchange(class_, Traffic::bulk));
+  return true;
 }
 
 Address UdpSocket::self() const { return {address_.ip.is_any() ? kLoopbackIp : address_.ip, address_.port}; }

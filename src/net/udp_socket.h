@@ -27,15 +27,11 @@ class UdpSocket {
   // Another socket at the same address; see steering.h. `bind` still finds that address taken.
   [[nodiscard]] Result<UdpSocket> twin() const;
 
-  // Moves to another port number, under the same descriptor, or stays if it cannot. What is unread is lost.
-  // Not while another thread uses it.
-  void change_port();
-
   // Lets it send to `ip`. For the first of the other family it changes its port, and takes all the machine's
   // addresses. Datagrams of that family then leave from the one that the kernel picks, and the others as
-  // before. A socket on loopback stays there.
-  void reach(Ip ip) {
-    if (ip.is_v4() != address_.ip.is_v4() && !is_dual_ && !address_.ip.is_loopback()) reopen(/*dual=*/true);
+  // before. A socket on loopback stays there. True if another socket is now behind its descriptor.
+  bool reach(Ip ip) {
+    return ip.is_v4() != address_.ip.is_v4() && !is_dual_ && !address_.ip.is_loopback() && become_dual();
   }
 
   [[nodiscard]] int fd() const { return fd_.get(); }
@@ -64,7 +60,7 @@ class UdpSocket {
   UdpSocket(Fd fd, Address address) : fd_(std::move(fd)), address_(address), is_dual_(address.ip == Ip()) {}
 
   static Result<UdpSocket> set_up(Fd fd, Address address);
-  void reopen(bool dual);
+  bool become_dual();
   // Whether the kernel must be told the address to send from.
   [[nodiscard]] bool names_source(Address to) const {
     return is_dual_ && to.ip.is_v4() == address_.ip.is_v4() && !address_.ip.is_any();

@@ -13,6 +13,7 @@ from rig import Rig
 from donors.test_ailing import await_named, problem, rules, set_mtu, verify_stalls
 
 EPHEMERAL_PORTS = Path("/proc/sys/net/ipv4/ip_local_port_range")  # Each network namespace has its own.
+ANSWERS = "5, 7, 9, 10, 15, 17"  # Their purposes; see docs/protocol.md.
 
 
 def run(*commands):
@@ -97,10 +98,37 @@ def test_an_idle_hosts_trials_find_another_flow(make_rig):
     EPHEMERAL_PORTS.write_text("40000 49999")
     with rules("input", f"ip saddr {rig.ip('host0')} ip daddr {rig.ip('donor0')} "
                         f"udp sport {first} udp dport != 7400 drop"):
-        wait_until(lambda: host_ports(rig)[0] != first or "donor0 is down" in rig.logs()["host0"], PATIENCE,
-                   what="a trial to meet the fault")
+        wait_until(lambda: max(map(int, host_ports(rig))) >= 40000 or "donor0 is down" in rig.logs()["host0"],
+                   PATIENCE, what="a trial to meet the fault")
         recorder.do("work")
         rig.await_progress(20000)
+        rig.verify()
+
+
+def dead_flows_to(rig, nodes, spared=7400):
+    """No answer reaches the sockets that they have opened so far."""
+    EPHEMERAL_PORTS.write_text("40000 49999")
+    return rules("input", f"ip daddr {{ {', '.join(map(rig.ip, nodes))} }} udp dport 30000-39999 "
+                          f"udp dport != {{ {spared}, 7400 }} @th,88,8 {{ {ANSWERS} }} ip saddr 127.0.1.0/24 drop")
+
+
+def test_reads_find_another_flow_to_donors_that_answer_heartbeats(make_rig):
+    EPHEMERAL_PORTS.write_text("30000 39999")
+    rig = make_rig(donors=2)
+    rig.recorder(roles="r", reserve=2 * MiB).do("work").await_progress()
+    with dead_flows_to(rig, ["host0"], spared=host_ports(rig)[0]):
+        rig.await_progress(5000)
+        rig.verify()
+
+
+def test_a_repair_finds_another_flow_between_donors_that_do_not_hear_each_other(make_rig):
+    EPHEMERAL_PORTS.write_text("30000 39999")
+    rig = make_rig(donors=3)
+    rig.clean_recorder()
+    with dead_flows_to(rig, rig.donors):
+        rig.kill("donor1")
+        rig.outlast_grace()
+        rig.await_two_copies()
         rig.verify()
 
 
