@@ -28,7 +28,7 @@ constexpr Duration kProbeAfter = 3ms;
 
 bool is_for_a_caller(Purpose purpose) {
   return purpose == Purpose::reply || purpose == Purpose::sealed_reply || purpose == Purpose::path_echo ||
-         purpose == Purpose::ping_echo;
+         purpose == Purpose::ping_echo || purpose == Purpose::out_of_step;
 }
 
 struct WaitingRequest {
@@ -52,6 +52,9 @@ struct Route {
   Flow bulk_flow;
 
   Flow& flow_of(Traffic traffic) { return traffic == Traffic::bulk ? bulk_flow : main_flow; }
+  [[nodiscard]] OwnHistory* history_of(Traffic traffic) const {
+    return makes_history(traffic) ? peer.history() : nullptr;
+  }
   [[nodiscard]] Address address_for(Traffic traffic) const {
     const uint32_t own_port = session->ports[traffic];
     return {listener.ip, own_port != 0 ? own_port : listener.port};
@@ -71,7 +74,8 @@ class UdpCaller final : public Caller {
       : keys_{options.cluster_keys, options.identity_key, public_key_of(options.identity_key)},
         bind_ip_(options.bind_ip),
         link_(options.link),
-        gauge_(options.gauge) {}
+        gauge_(options.gauge),
+        on_other_run_(options.on_other_run) {}
 
   Result<std::unique_ptr<CallerPort>> open_port() override;
 
@@ -105,8 +109,11 @@ class UdpCaller final : public Caller {
 
   Peer& peer_at(Address listener) {
     const std::scoped_lock lock(mutex_);
-    return peers_.try_emplace(listener, keys_).first->second;
+    const uint64_t history = on_other_run_ ? absl::HashOf(life_, listener) | 1 : 0;
+    return peers_.try_emplace(listener, keys_, history).first->second;
   }
+
+  void report_other_run(Address listener) const { on_other_run_(listener); }
 
   void vacate(Seat seat) {
     const std::scoped_lock lock(mutex_);
@@ -124,6 +131,8 @@ class UdpCaller final : public Caller {
   const Ip bind_ip_;
   const std::shared_ptr<InjectedLink> link_;
   const std::shared_ptr<LinkGauge> gauge_;
+  const std::function<void(Address)> on_other_run_;
+  const uint64_t life_ = random_value<uint64_t>();
   mutable std::mutex mutex_;
   std::map<Address, Peer> peers_;
   std::vector<Seat> free_seats_;
@@ -236,6 +245,7 @@ class UdpCallerPort final : public CallerPort, Gate {
     const Purpose purpose = narrow ? Purpose::narrow_request : Purpose::request;
     Outbound message = next_message(route, traffic, purpose, head, payload);
     if (traffic != Traffic::control) stamp(message, route, traffic);
+    if (OwnHistory* history = route.history_of(traffic)) message.step = history->next_step();
     send_from(socket_for(route, traffic), link_, route, message);
     if (message.to != route.listener && route.probe_at == kNever) {
       route.probe_at = clock_now() + kProbeAfter;
@@ -377,6 +387,13 @@ class UdpCallerPort final : public CallerPort, Gate {
       session.probes.on_echo(clock_now());
       return std::nullopt;
     }
+    OwnHistory* history = screened_->history_of(traffic_of(envelope.lane));
+    if (envelope.purpose == Purpose::out_of_step) {
+      if (history != nullptr && history->excludes(envelope.step))
+        caller_.report_other_run(screened_->listener);
+      return std::nullopt;
+    }
+    if (history != nullptr && envelope.purpose != Purpose::ping_echo) history->on_answer();
     if (session.path.narrow) session.probes.on_narrow_reply();
     if (traffic_of(envelope.lane) == Traffic::bulk)
       session.transits.losses.on_message(envelope.counter, highest);

@@ -1,6 +1,7 @@
 // The calling side of the transport: authenticated requests over UDP.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -51,6 +52,9 @@ class Caller {
     Ip bind_ip = 0;      // Requests to addresses of its family leave from it. See UdpSocket::reach.
     std::shared_ptr<InjectedLink> link;
     std::shared_ptr<LinkGauge> gauge = std::make_shared<LinkGauge>(0);
+    // If it is set, the caller keeps a history; see history.h. Any thread calls this once that listener has
+    // proved that this process has run before, or runs elsewhere too.
+    std::function<void(Address listener)> on_other_run;
   };
 
   static Result<std::unique_ptr<Caller>> create(const Options& options);

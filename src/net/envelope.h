@@ -37,6 +37,15 @@ enum class Purpose : uint8_t {
   // See mark_finder.h. Both travel on a bulk lane.
   ping,
   ping_echo,  // Marked if the ping says so.
+  // See history.h.
+  out_of_step,  // A bare envelope in place of a reply, with the latest step that the listener has taken.
+};
+
+// A request's place in its caller's history.
+struct Step {
+  uint64_t number = 0;   // Zero if it has none.
+  uint32_t answers = 0;  // That the caller had had by then.
+  uint32_t mark = 0;     // Another run's step of that number has another.
 };
 
 // Every version keeps magic, version, purpose and token in place, keeps wrong_version, and sends no datagram
@@ -61,6 +70,7 @@ struct Envelope {
   // one's leaving.
   uint32_t stamp_ns = 0;
   QueueEcho echo;
+  Step step;
 };
 inline constexpr size_t kLeastEnvelopeBytes = 56;
 static_assert(wire::Part<Envelope> && offsetof(Envelope, echo) + sizeof(QueueEcho) == kLeastEnvelopeBytes);

@@ -137,7 +137,7 @@ class UdpListenerPort final : public ListenerPort, Gate {
       return std::nullopt;
     ListenerSession::Lane& lane = lane_in(*screened_, envelope.lane);
     const uint64_t highest = lane.requests.highest();
-    if (!screened_->admit(lane, envelope.counter)) return std::nullopt;
+    if (!is_new(envelope, lane, from)) return std::nullopt;
     if (entrance_.is_bulk) screened_->path_rate.losses.on_message(envelope.counter, highest);
     if (envelope.purpose == Purpose::path_probe) {
       const uint64_t counter = ++lane.replies;
@@ -151,6 +151,23 @@ class UdpListenerPort final : public ListenerPort, Gate {
         narrow != wanted && envelope.purpose != Purpose::ping)
       narrow = wanted;
     return Delivery{message, from, envelope.token, envelope.lane, screened_->caller};
+  }
+
+  // Only the caller can tell a repeat from another run's request, so it is told of either.
+  bool is_new(const Envelope& request, ListenerSession::Lane& lane, Address from) {
+    HeardHistory* history = request.step.number != 0 ? screened_->history.get() : nullptr;
+    if (screened_->admit(lane, request.counter) && (history == nullptr || history->admit(request.step)))
+      return true;
+    if (history != nullptr) {
+      transmit(entrance_.socket, nullptr, *screened_,
+               {.to = from,
+                .purpose = Purpose::out_of_step,
+                .lane = request.lane,
+                .counter = ++lane.replies,
+                .callers_port = from.port,
+                .step = history->latest()});
+    }
+    return false;
   }
 
   // Valid until the next call.

@@ -139,7 +139,8 @@ void transmit(const UdpSocket& socket, InjectedLink* link, Session& session, con
                     .counter = message.counter,
                     .added_words = (sizeof(Envelope) - kLeastEnvelopeBytes) / 8,
                     .stamp_ns = message.stamp_ns,
-                    .echo = message.echo};
+                    .echo = message.echo,
+                    .step = message.step};
   if (link != nullptr) {
     const std::optional<Duration> delay =
         link->depart(size, clock_now(), message.marked_alone || goes_first(traffic_of(message.lane)));

@@ -23,6 +23,7 @@ struct Outbound {
   // out.
   std::span<const Bytes> scattered;
   bool marked_alone = false;  // It bears the mark, though its class does not.
+  Step step;
 
   [[nodiscard]] size_t size() const {
     size_t bytes = head.size() + payload.size();

@@ -26,7 +26,8 @@ HandshakeDatagram Peer::next_step() {
     return sign_handshake(key_->key, Purpose::hello, token_,
                           {.caller = keys_.id,
                            .session = session_ ? session_->id() : 0,
-                           .callers_announcement = wire::Announcement::own()});
+                           .callers_announcement = wire::Announcement::own(),
+                           .history = history_ ? history_->id : 0});
   }
   Handshake proof = offer_->challenge;
   proof.confirmation = offer_->secrets.proof;

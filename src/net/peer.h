@@ -9,6 +9,7 @@
 #include <string>
 
 #include "net/handshake.h"
+#include "net/history.h"
 #include "net/session.h"
 
 namespace farfence::net {
@@ -35,7 +36,11 @@ struct CallerSession : Session {
 
 class Peer {
  public:
-  explicit Peer(const CallerKeys& keys) : keys_(keys) {}
+  explicit Peer(const CallerKeys& keys, uint64_t history = 0)
+      : keys_(keys), history_(history != 0 ? std::make_unique<OwnHistory>(history) : nullptr) {}
+
+  // Null if the caller keeps none.
+  [[nodiscard]] OwnHistory* history() const { return history_.get(); }
 
   // Null until a handshake completes, and again once the session is over.
   [[nodiscard]] std::shared_ptr<CallerSession> session() const;
@@ -59,6 +64,7 @@ class Peer {
   void start_afresh();
 
   const CallerKeys keys_;
+  const std::unique_ptr<OwnHistory> history_;
   mutable std::mutex mutex_;
   uint64_t token_ =
       random_value<uint64_t>();  // New for each handshake, so that old answers count for nothing.

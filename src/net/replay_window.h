@@ -8,9 +8,10 @@ namespace farfence::net {
 
 // Admits each counter at most once, and none that is kSize or more behind the highest. Counters have 56 bits.
 // Safe for any thread, and takes no lock.
-class ReplayWindow {
+template <uint64_t Size>
+class SizedReplayWindow {
  public:
-  static constexpr uint64_t kSize = 512;
+  static constexpr uint64_t kSize = Size;
 
   [[nodiscard]] uint64_t highest() { return std::atomic_ref(highest_).load(std::memory_order_relaxed); }
 
@@ -39,5 +40,7 @@ class ReplayWindow {
   // A ring. Each word has a bit for each of its counters, and above those the lap that they belong to.
   std::array<uint64_t, kWords> words_{};
 };
+
+using ReplayWindow = SizedReplayWindow<512>;
 
 }  // namespace farfence::net

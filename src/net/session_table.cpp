@@ -59,7 +59,7 @@ HandshakeDatagram SessionTable::on_proof(const HeldKey& key, uint64_t token, Han
   if (!session) {
     const auto secrets = agree_on_secrets(key->key, private_key_, proof.caller, token, proof);
     if (!secrets || !same_tag(proof.confirmation, secrets->proof)) return refusal(Purpose::wrong_key, token);
-    session = insert(std::make_shared<ListenerSession>(proof, *secrets, key, ip), now);
+    session = insert(std::make_shared<ListenerSession>(proof, *secrets, key, ip), proof.history, now);
     if (!session) return refusal(Purpose::too_many_sessions, token);
   }
   proof.confirmation = session->welcome;
@@ -72,7 +72,7 @@ Tag SessionTable::cookie_for(uint64_t token, Handshake challenge, Ip ip) const {
 }
 
 std::shared_ptr<ListenerSession> SessionTable::insert(const std::shared_ptr<ListenerSession>& session,
-                                                      Instant now) {
+                                                      uint64_t history, Instant now) {
   const std::scoped_lock lock(mutex_);
   // The table grows only here, so this is often enough.
   if (now - last_sweep_ >= kIdleLife) {
@@ -82,7 +82,17 @@ std::shared_ptr<ListenerSession> SessionTable::insert(const std::shared_ptr<List
     if (sessions_.size() != before) ++generation_;
   }
   if (sessions_.size() >= kMaxSessions) return nullptr;
+  if (history != 0) session->history = history_of(session->caller, history);
   return sessions_.try_emplace(session->id(), session).first->second;
+}
+
+std::shared_ptr<HeardHistory> SessionTable::history_of(const CallerId& caller, uint64_t id) {
+  if (const auto found = histories_.find({caller, id}); found != histories_.end()) return found->second;
+  const bool has_many = histories_.size() >= kManyHistories;
+  std::erase_if(histories_, [&](const auto& entry) {
+    return entry.second.use_count() == 1 && (has_many || entry.first.first == caller);
+  });
+  return histories_[{caller, id}] = std::make_shared<HeardHistory>();
 }
 
 }  // namespace farfence::net

@@ -11,6 +11,7 @@
 
 #include "base/time.h"
 #include "net/handshake.h"
+#include "net/history.h"
 #include "net/session.h"
 
 namespace farfence::net {
@@ -41,6 +42,7 @@ class ListenerSession : public Session {
   const Ip ip;
   const Tag welcome;
   PathRate path_rate;
+  std::shared_ptr<HeardHistory> history;  // Null if the caller keeps none.
 
  private:
   std::mutex lanes_mutex_;
@@ -51,6 +53,7 @@ class ListenerSession : public Session {
 class SessionTable {
  public:
   static constexpr size_t kMaxSessions = 16384;
+  static constexpr size_t kManyHistories = 2048;  // From then on, those without a session are dropped.
   static constexpr Duration kChallengeLife = 10s;
   // A session ends after one to two of these without a request. It outlives its challenge, so a recorded
   // proof cannot bring it back with its replay windows empty.
@@ -73,7 +76,9 @@ class SessionTable {
   HandshakeDatagram on_proof(const HeldKey& key, uint64_t token, Handshake proof, Ip ip, Instant now);
   [[nodiscard]] Tag cookie_for(uint64_t token, Handshake challenge, Ip ip) const;
   // Returns the session that has this id from now on, or null if there is no room.
-  std::shared_ptr<ListenerSession> insert(const std::shared_ptr<ListenerSession>& session, Instant now);
+  std::shared_ptr<ListenerSession> insert(const std::shared_ptr<ListenerSession>& session, uint64_t history,
+                                          Instant now);
+  std::shared_ptr<HeardHistory> history_of(const CallerId& caller, uint64_t id);
 
   const ClusterKeys cluster_keys_;
   const Key private_key_ = random_value<Key>();
@@ -84,6 +89,7 @@ class SessionTable {
   std::atomic<uint64_t> generation_ = 0;
   mutable std::mutex mutex_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<ListenerSession>> sessions_;
+  std::map<std::pair<CallerId, uint64_t>, std::shared_ptr<HeardHistory>> histories_;
   Instant last_sweep_{};
 };
 

@@ -99,6 +99,18 @@ void leave_donors(const Processes& processes, Fleet& fleet) {
   std::_Exit(status);
 }
 
+// The donors' pages are the other run's by now, so no daemon may ever go on from this state.
+[[noreturn]] void give_way(const StateDir& state, Address donor) {
+  state.note_outdated();
+  spdlog::error(
+      "the donor at {} has served this very daemon in another run, so this machine is a clone or was set "
+      "back "
+      "to a snapshot. Its programs' pages are out of date; reboot it",
+      donor);
+  await_log();
+  std::_Exit(EXIT_FAILURE);
+}
+
 Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, net::Caller& caller, int stop,
                const std::function<void(Address)>& on_ready) {
   auto recorded = recorded_runs(options.state_dir);
@@ -242,7 +254,8 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
                            .identity_key = state->identity_key(),
                            .bind_ip = options.listen.ip,
                            .link = net::make_link(options.injection),
-                           .gauge = std::make_shared<net::LinkGauge>(options.link_bits_per_second)});
+                           .gauge = std::make_shared<net::LinkGauge>(options.link_bits_per_second),
+                           .on_other_run = [&](Address donor) { give_way(*state, donor); }});
   FARFENCE_TRY(caller);
   return serve(options, *state, **cache, **caller, stop->get(), on_ready);
 }

@@ -47,6 +47,8 @@ class StateDir {
 
   // The daemon's last act. The directory may then be moved to another file system.
   void note_stop() const { std::atomic_ref(host().custody.inode) = 0; }
+  // In its place. Later daemons then take the state for what it is: a copy that was made in use.
+  void note_outdated() const { std::atomic_ref(host().custody.inode) = UINT64_MAX; }
 
   // A partition's record has no name, and so vanishes with the daemon, until its process is known.
   [[nodiscard]] Result<RecordFile> new_record() const;
