@@ -77,7 +77,7 @@ def _unpack(release, place):
     execute(["depmod", "--basedir", place, release])
 
 
-def _kernel(series):
+def kernel_of(series):
     """The folder that holds its `boot` and `lib`."""
     KERNELS.mkdir(parents=True, exist_ok=True)
     with open(KERNELS / "lock", "w") as lock:
@@ -89,35 +89,36 @@ def _kernel(series):
     return KERNELS / series
 
 
-def _make_initrd(work, kernel, script):
+def make_initrd(files, kernel, modules, init):
+    """Adds busybox, those modules and that script to the folder, and packs it."""
     [release] = os.listdir(kernel / "lib" / "modules")
-    files = work / "files"
-    files.mkdir()
+    files.mkdir(exist_ok=True)
     shutil.copy(shutil.which("busybox"), files)
     loads = execute(["modprobe", "--dirname", kernel, "--set-version", release, "--show-depends", "--all",
-                     *BOOT_MODULES]).stdout
+                     *modules]).stdout
     for number, module in enumerate(dict.fromkeys(re.findall(r"(?m)^insmod (\S+)", loads))):
         shutil.copy(module, files / f"{number:02}.ko")
-    (files / "init").write_text(INIT.format(script=shlex.quote(script)))
+    (files / "init").write_text(init)
     (files / "init").chmod(0o755)
     execute(["sh", "-c", "find . | busybox cpio -o -H newc > ../initrd"], cwd=files)
-    return work / "initrd"
+    return files.parent / "initrd"
 
 
 def _reports_from_guest(item, series, modules=(), cores=3, mib=2048, qemu=()):
-    kernel = _kernel(series)
+    kernel = kernel_of(series)
     command = [sys.executable, "-m", "pytest", "--quiet", "--tb=short", "-p", "no:xdist", item.nodeid]
     script = START.format(modules=" ".join(modules), kernel=shlex.quote(str(kernel)), build=shlex.quote(str(BUILD)),
                           root=shlex.quote(str(item.config.rootpath)), pytest=shlex.join(command))
     with tempfile.TemporaryDirectory(prefix="farfence-guest-") as folder:
         work = Path(folder)
         execute(["truncate", "--size=1G", work / "disk"])
+        initrd = make_initrd(work / "files", kernel, BOOT_MODULES, INIT.format(script=shlex.quote(script)))
         console = execute(
             ["qemu-system-x86_64", "-accel", "tcg", "-cpu", "max", "-smp", cores, "-m", mib, "-nodefaults",
              "-display", "none", "-no-reboot", "-serial", "stdio", "-serial", f"file:{work}/reports",
              "-virtfs", "local,path=/,mount_tag=outside,security_model=none,readonly=on,multidevs=remap",
              "-drive", f"file={work}/disk,format=raw,if=virtio,cache=unsafe", *qemu,
-             "-kernel", next(kernel.glob("boot/vmlinuz-*")), "-initrd", _make_initrd(work, kernel, script),
+             "-kernel", next(kernel.glob("boot/vmlinuz-*")), "-initrd", initrd,
              "-append", "console=ttyS0 quiet panic=-1 mitigations=off"], input="", timeout=None).stdout
         reports = [json.loads(line) for line in (work / "reports").read_text().splitlines()]
     assert reports and reports[-1]["when"] == "teardown", f"the guest did not finish the test:\n{console}"
