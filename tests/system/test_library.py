@@ -53,17 +53,13 @@ def test_examples(cluster):
     assert execute([BUILD / "examples" / "word_count"], env=cluster.env(), input="b a b").stdout == "1 a\n2 b\n"
 
 
-@pytest.mark.parametrize("library, others", [
-    ("libfarfence.so", []),
-    ("libfarfence-preload.so", ["FARFENCE", "GLIBC_2.2.5", "daemon@GLIBC_2.2.5", "fork", "forkpty", "malloc_trim",
-                                "msync", "prctl", "setegid", "seteuid", "setgid", "setregid", "setresgid", "setresuid",
-                                "setreuid", "setuid", "sigaltstack", "syscall"])])
-def test_needs_only_libc_and_exports_only_its_interface(library, others):
+@pytest.mark.parametrize("library", ["libfarfence.so", "libfarfence-preload.so"])
+def test_needs_only_libc_and_exports_only_its_interface(library):
     path = BUILD / "lib" / library
     needed = re.findall(r"NEEDED.*\[(.*)\]", execute(["readelf", "-d", path]).stdout)
     assert set(needed) - {"ld-linux-x86-64.so.2"} == {"libc.so.6"}
     exported = execute(["nm", "-D", "--defined-only", "--just-symbols", path]).stdout.split()
-    assert [name.split("@@")[0] for name in exported if not name.startswith("farfence_")] == others
+    assert [name for name in exported if not name.startswith("farfence_")] == []
 
 
 def test_python_loads_it(cluster):
@@ -92,6 +88,34 @@ def test_one_attachment_under_run_and_its_options_stand(cluster, heap):
     program = cluster.start(python("print(memory[::4096] == marks); input()"), name="both", heap=heap)
     assert program.stdout.readline() == "True\n"
     assert [partition["name"] for partition in cluster.partitions()] == ["both"]
+
+
+ASKING = f"""
+import ctypes
+options = (ctypes.c_uint64 * 8)(0, 0, 8 << 20, 0, 0, 0, 3, 0)  # A reservation, and three copies.
+library = ctypes.CDLL("{BUILD}/lib/libfarfence.so")
+print(library.farfence_attach_sized(options, ctypes.c_size_t(64)), flush=True)
+input()
+"""
+
+
+def test_a_runs_headroom_is_added_to_the_programs_options(cluster):
+    locking = """address, size = ctypes.c_void_p(), ctypes.c_size_t(16 << 20)
+print(library.farfence_allocate(size, ctypes.byref(address)), ctypes.CDLL(None).mlock(address, size))"""
+    program = cluster.start([sys.executable, "-c", ASKING + locking], heap="local", headroom="16M")
+    assert program.stdout.readline() == "0\n"
+    [partition] = cluster.partitions()
+    assert (partition["reserved_bytes"], partition["copies"]) == (8 << 20, 3)
+    assert program.communicate("\n")[0] == "0 0\n"
+
+
+@pytest.mark.parametrize("heap", ["far", "local"])
+def test_options_that_a_run_replaces_are_named(cluster, heap):
+    def complaint(**terms):
+        return cluster.run([sys.executable, "-c", ASKING], input="\n", heap=heap, **terms).stderr
+
+    assert complaint(limit="16M").endswith("in place of these options: reserve_bytes copies\n")
+    assert complaint(reserve="8M", copies=3) == ""
 
 
 def test_a_run_refuses_a_second_copy_of_the_library(cluster):
@@ -245,3 +269,18 @@ library.farfence_discard(address, ctypes.c_size_t(size))
     wait_until(lambda: "SigBlk:\tffff" in Path(f"/proc/{program.pid}/status").read_text(), what="the call")
     program.terminate()
     assert program.wait(timeout=10) == -signal.SIGTERM
+
+
+def test_a_fetch_stops_spinning_once_pages_fail_to_come(cluster):
+    """An uncommitted page never does. To spin for each of these batches would take ten seconds."""
+    execute(python("""
+import time
+never = ctypes.c_void_p()
+assert library.farfence_reserve(ctypes.c_size_t(4096), ctypes.byref(never)) == 0
+addresses = (ctypes.c_void_p * (64 * 50_000))()
+addresses[::64] = [never.value] * 50_000
+assert memory[::4096] == marks  # The daemon now polls.
+began = time.thread_time()
+library.farfence_fetch(addresses, ctypes.c_size_t(len(addresses)))
+assert time.thread_time() - began < 2
+"""), env=cluster.env())

@@ -4,13 +4,15 @@
 // for, however the compiler brought that number to %eax. If a function cannot be decoded, or a wanted call
 // leaves no room for a jump, the search fails: libc is never diverted in part.
 //
-// Three kinds of call take their number from outside their function. `syscall` is replaced by name. So is
-// `msync`, our only call among those that can be cancelled. The third kind only changes identities.
+// Some calls take their number from outside their function: that of `syscall`, those that can be cancelled,
+// and those that change every thread's identity. The functions that make them are diverted at their entry
+// instead.
 #pragma once
 
 #include <array>
 #include <cstdint>
 #include <span>
+#include <string_view>
 
 struct dl_phdr_info;
 
@@ -43,7 +45,8 @@ class Sites {
   size_t count_ = 0;
 };
 
-// One segment of a loaded object.
+// One segment of a loaded object, which need not be readable. Nor need its tables be whole: they may have
+// been stripped, or the program may have protected them.
 struct LoadedCode {
   // It has no functions if it has no table for unwinding, which tells where they start.
   static LoadedCode holding(uintptr_t address);
@@ -51,6 +54,8 @@ struct LoadedCode {
   static LoadedCode of_libc();
   static LoadedCode of_loader();
 
+  // Its object's segment of notes that has these bytes, if there is one.
+  [[nodiscard]] std::string_view notes_with(std::string_view bytes) const;
   // The function that holds this address, with any padding after it.
   [[nodiscard]] Code function_at(const uint8_t* address) const;
   // Whether this byte is known to be part of some other instruction than a `syscall`.
@@ -62,6 +67,7 @@ struct LoadedCode {
   };
 
   Code code;
+  Code tables;  // The segment that has `origin`.
   uint8_t* origin = nullptr;
   std::span<const Function> functions;
 };
@@ -69,6 +75,12 @@ struct LoadedCode {
 // Each site ends at a `syscall`. Futex calls for priority inheritance are always wanted. These return false
 // on failure, and add their sites in order.
 bool find_calls(const LoadedCode& libc, std::span<const int> numbers, Sites& sites);
+
+// A debugger will put its byte back, over any jump.
+bool has_breakpoint(const Site& site);
+
+// The first instructions of a function. They are empty if they cannot run elsewhere.
+Site entry_of(void* function);
 
 // Each site is one store to the pending robust mutex.
 bool find_pending_stores(const LoadedCode& libc, Sites& sites);

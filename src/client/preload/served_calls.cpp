@@ -2,7 +2,6 @@
 
 #include <linux/close_range.h>
 #include <linux/seccomp.h>
-#include <pthread.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <unistd.h>
@@ -165,6 +164,8 @@ std::optional<long> handle_call_on_memory(Attachment& attachment, const SystemCa
       return handle_futex(attachment.arena, call);
     case SYS_mmap:
       return handle_mmap(attachment, call);
+    case SYS_shmat:
+      return SpareMappings::call_beside(attachment.host.mutex, SYS_shmat, arguments);
     case SYS_mremap: {
       const std::lock_guard lock(attachment.host.mutex);
       stay_killable(attachment);
@@ -188,6 +189,14 @@ std::optional<long> handle_call_on_memory(Attachment& attachment, const SystemCa
     default:
       return std::nullopt;
   }
+}
+
+// Into a sandbox. The first thread stands for the process.
+void have_evictor_follow(void (Evictor::*follow)()) {
+  Attachment* const attachment = current_attachment();
+  if (attachment == nullptr || sys(SYS_gettid) != attachment->process_id) return;
+  const std::lock_guard lock(attachment->host.mutex);
+  (attachment->host.evictor.*follow)();
 }
 
 }  // namespace
@@ -231,8 +240,14 @@ std::optional<long> handle_system_call(Attachment& attachment, SystemCall& call)
       [[fallthrough]];
     case SYS_prctl:
       if (static_cast<int>(arguments[0]) ==
-          (call.number == SYS_prctl ? PR_SET_SECCOMP : SECCOMP_SET_MODE_FILTER))
+          (call.number == SYS_prctl ? PR_SET_SECCOMP : SECCOMP_SET_MODE_FILTER)) {
+        if (arguments[2] != 0 && (call.number == SYS_prctl || !filters_all_threads(arguments)))
+          have_evictor_follow(&Evictor::follow_filter);
         prepare_for_programs_filter(reinterpret_cast<const sock_fprog*>(arguments[2]));
+      }
+      return std::nullopt;
+    case SYS_landlock_restrict_self:
+      have_evictor_follow(&Evictor::follow_landlock);
       return std::nullopt;
     case SYS_rt_sigaction:
       return handle_sigaction(attachment, call);
@@ -244,10 +259,3 @@ std::optional<long> handle_system_call(Attachment& attachment, SystemCall& call)
 }
 
 }  // namespace farfence::client
-
-// Since glibc 2.41, the calls that can be cancelled share one instruction, which has no detour. So this one
-// goes by the preload's own `syscall`.
-extern "C" [[gnu::visibility("default")]] int msync(void* address, size_t bytes, int flags) {
-  pthread_testcancel();
-  return static_cast<int>(syscall(SYS_msync, address, bytes, flags));
-}

@@ -7,11 +7,15 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <atomic>
+#include <csetjmp>
 #include <thread>
 
+#include "base/linux.h"
 #include "base/proc_files.h"
 #include "support/memory.h"
 #include "support/pattern.h"
@@ -93,6 +97,53 @@ TEST_F(Small, AMappingThatGrowsLaterBecomesFar) {
   expect_far(grown);
 }
 
+TEST_F(Small, SoDoesWhatIsLeftOfOne) {
+  const Bytes early = map(3 * kMiB);
+  ASSERT_EQ(mremap(early.data(), 3 * kMiB, 2 * kMiB, 0), early.data());
+  unmap(early.first(kMiB));
+  expect_far(bytes_at(mremap(&early[kMiB], kMiB, kLarge, MREMAP_MAYMOVE), kLarge));
+}
+
+TEST_F(Small, APinnedMappingGrowsOnlyOnceItIsLetGo) {
+  const Bytes early = map_filled(kMiB, 1);
+  io_uring_params parameters{};
+  const long ring = must(syscall(SYS_io_uring_setup, 1, &parameters));
+  const iovec pinned{early.data(), kPage};
+  must(syscall(SYS_io_uring_register, ring, IORING_REGISTER_BUFFERS, &pinned, 1));
+  ASSERT_EQ(mremap(early.data(), kMiB, kLarge, MREMAP_MAYMOVE), MAP_FAILED);
+  EXPECT_EQ(errno, EBUSY);
+  must(syscall(SYS_io_uring_register, ring, IORING_UNREGISTER_BUFFERS, nullptr, 0));
+  const Bytes grown = bytes_at(mremap(early.data(), kMiB, kLarge, MREMAP_MAYMOVE), kLarge);
+  EXPECT_EQ(mismatch(grown.first(kMiB), 1, early.data()), "");
+  expect_far(grown);
+}
+
+TEST_F(Small, AMappingThatAChildSharesGrowsInBoth) {
+  const Bytes early = map_filled(kMiB, 1);
+  const pid_t child = fork();
+  if (child != 0) {
+    EXPECT_EQ(status_of(child), 0);
+  }
+  EXPECT_EQ(mismatch(bytes_at(mremap(early.data(), kMiB, kLarge, MREMAP_MAYMOVE), kMiB), 1, early.data()),
+            "");
+  if (child == 0) _exit(HasFailure() ? 1 : 0);
+}
+
+TEST_F(Small, AMappingThatGrowsKeepsAnotherThreadsLastWrite) {
+  static sigjmp_buf unmapped;
+  std::ignore = signal(SIGSEGV, [](int) { siglongjmp(unmapped, 1); });
+  const Bytes early = map(4 * kMiB);
+  std::atomic<uint64_t> written = 0;
+  std::thread writer([&] {
+    if (sigsetjmp(unmapped, 1) != 0) return;
+    for (;; ++written) *reinterpret_cast<volatile uint64_t*>(early.data()) = written + 1;
+  });
+  while (written == 0) std::this_thread::yield();
+  const void* grown = mremap(early.data(), early.size(), kLarge, MREMAP_MAYMOVE);
+  writer.join();
+  EXPECT_EQ(*static_cast<const uint64_t*>(grown), written);
+}
+
 TEST_F(Small, AMappingThatGrowsKeepsItsAdvice) {
   const Bytes early = map(kMiB);
   madvise(early.data(), kMiB, MADV_WIPEONFORK);
@@ -124,6 +175,42 @@ TEST_F(Small, AttachesInAHandlerWithEverySignalBlocked) {
   expect_far(memory);
 }
 
+TEST_F(Small, AttachesInAHandlerWhileTheBreakMoves) {
+  static volatile sig_atomic_t has_run = 0;
+  std::ignore = signal(SIGALRM, [](int) { has_run = map(16 * kMiB).empty() ? 0 : 1; });
+  for (int round = 0; round < 12; ++round) {
+    const pid_t child = fork();
+    if (child == 0) {
+      ualarm(1000, 0);
+      for (int later = 0; later < 3; later += has_run) {
+        *(static_cast<volatile char*>(sbrk(4 * kPage)) + (2 * kPage)) = 1;
+        sbrk(-4 * static_cast<intptr_t>(kPage));
+      }
+      _exit(0);
+    }
+    EXPECT_EQ(status_of(child), 0);
+  }
+  map(kLarge);
+}
+
+TEST_F(Small, AHeapThatHintsAtTheEndOfItsLastChunkBecomesFar) {
+  Bytes chunk = map(kMiB / 8);
+  for (size_t total = 0; total < 16 * kMiB; total += chunk.size())
+    chunk = bytes_at(mmap(chunk.data() + chunk.size(), chunk.size(), kReadWrite, kAnonymous, -1, 0),
+                     chunk.size());
+  EXPECT_TRUE(is_far(chunk.data()));
+}
+
+TEST_F(Small, AttachesByItselfAfterAChildOfVforkHasLoadedALibrary) {
+  static std::array<std::byte, kMiB> stack;
+  const auto load = [](void*) -> int { _exit(dlopen("liburing.so.2", RTLD_NOW) != nullptr ? 0 : 1); };
+  alarm(30);
+  EXPECT_EQ(status_of(clone(load, stack.end(), CLONE_VM | CLONE_VFORK | SIGCHLD, nullptr)), 0);
+  map(kPage);
+  EXPECT_TRUE(is_attached());
+  expect_far(map(kLarge));
+}
+
 TEST_F(Small, AttachesBeforeAThread) {
   std::thread([] { EXPECT_TRUE(is_attached()); }).join();
 }
@@ -139,6 +226,12 @@ TEST_F(Small, AttachesBeforeItsOwnFilter) {
   EXPECT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter), 0);
 }
 
+TEST_F(Small, AttachesBeforeACallThroughLibcsHandle) {
+  io_uring_params parameters{};
+  void* const function = dlsym(dlopen("libc.so.6", RTLD_NOW), "syscall");
+  reinterpret_cast<decltype(&syscall)>(function)(SYS_io_uring_setup, 1, &parameters);
+}
+
 TEST_F(Small, AttachesBeforeItMakesCode) { mprotect(map(kPage).data(), kPage, PROT_READ | PROT_EXEC); }
 
 TEST_F(Small, AttachesBeforeItChangesItsRoot) { std::ignore = chroot("/"); }
@@ -150,6 +243,23 @@ TEST_F(Small, AttachesBeforeItChangesItsUser) {
 }
 
 TEST_F(Small, CannotLockAllItsFutureMemory) { EXPECT_EQ(mlockall(MCL_FUTURE), -1); }
+
+TEST_F(Small, IsNeverOfferedWhatFarMemoryLacks) {
+  const Bytes early = map(kPage);
+  const auto expect_refusals = [&] {
+    EXPECT_EQ(pkey_alloc(0, 0), -1);
+    EXPECT_EQ(errno, ENOSPC);
+    EXPECT_EQ(syscall(SYS_pkey_alloc, 0, 0), -1);
+    for (const Bytes tried : {Bytes(), early}) {
+      EXPECT_EQ(madvise(tried.data(), tried.size(), farfence::kernel::kMadvGuardInstall), -1);
+      EXPECT_EQ(syscall(farfence::kernel::kSysMseal, tried.data(), tried.size(), 0), -1);
+    }
+  };
+  expect_refusals();
+  EXPECT_FALSE(is_attached());
+  map(kLarge);
+  expect_refusals();
+}
 
 TEST_F(Small, AttachesBeforeALibraryWithInlineCalls) {
   ASSERT_NE(dlopen("libacl.so.1", RTLD_NOW), nullptr);
