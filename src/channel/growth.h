@@ -16,7 +16,8 @@ using Spare = std::array<std::byte, Bytes>;
 
 // One bit for each thing that 0.6.0 cannot do. No bit is ever given a second meaning.
 using Features = uint64_t;
-inline constexpr Features kFeatures = 0;  // Those of this release.
+inline constexpr Features kSyntheticNonces = 1;          // See Sealing. Only daemons need it.
+inline constexpr Features kFeatures = kSyntheticNonces;  // Those of this release.
 
 using Release = FixedText<32>;  // For people. Only features decide anything.
 

@@ -5,10 +5,20 @@
 #include <xxh_x86dispatch.h>
 
 #include "base/result.h"
-#include "crypto/aes_gcm.h"
+#include "crypto/tag_veil.h"
 #include "wire/short_pages.h"
 
 namespace farfence {
+namespace {
+
+// The page's process could change it between two readings.
+std::array<std::byte, kPageBytes> steady_copy_of(const std::byte* page) {
+  std::array<std::byte, kPageBytes> copy;
+  std::memcpy(copy.data(), page, kPageBytes);
+  return copy;
+}
+
+}  // namespace
 
 void fill_random(std::span<std::byte> bytes) {
   FARFENCE_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(bytes.data()), static_cast<int>(bytes.size())) == 1);
@@ -20,52 +30,105 @@ uint64_t page_checksum(const wire::SealedPage& page, wire::Version version) {
   return XXH3_64bits_withSeed(&contents, sizeof contents, version);
 }
 
-// The number of blank blocks is part of the nonce, since a page that was compressed may be mended whole.
-struct PageSealer::Schedule : AesGcm {
-  using AesGcm::AesGcm;
-
-  void seal(Page page, wire::Version version, Bytes blocks, wire::SealedPage& sealed) const {
-    const uint32_t blank_bytes = kPageBytes - blocks.size();
-    sealed.seal = encrypt({version, blank_bytes}, std::as_bytes(std::span(&page, 1)), blocks,
-                          std::fill_n(sealed.ciphertext.data(), blank_bytes, std::byte{}));
-    sealed.checksum = page_checksum(sealed, version);
-  }
-
-  [[nodiscard]] bool open(Page page, wire::Version version, const wire::SealedPage& sealed,
-                          std::span<std::byte> blocks) const {
-    const uint32_t blank_bytes = kPageBytes - blocks.size();
-    return same_tag(sealed.seal, decrypt({version, blank_bytes}, std::as_bytes(std::span(&page, 1)),
-                                         Bytes(sealed.ciphertext).subspan(blank_bytes), blocks.data()));
-  }
+class PageSealer::Cipher {
+ public:
+  virtual ~Cipher() = default;
+  virtual Tag encrypt(AesGcm::Nonce count, Bytes page, Bytes plain, std::byte* cipher) const = 0;
+  [[nodiscard]] virtual bool decrypt(AesGcm::Nonce count, Bytes page, Bytes cipher, const Tag& seal,
+                                     std::byte* plain) const = 0;
 };
 
-PageSealer::PageSealer(const Key& key) : schedule_(std::make_unique<Schedule>(key)) {}
+class PageSealer::CountedNonce final : public Cipher {
+ public:
+  explicit CountedNonce(const Key& key) : gcm_(key) {}
+
+  Tag encrypt(AesGcm::Nonce count, Bytes page, Bytes plain, std::byte* cipher) const override {
+    return gcm_.encrypt(count, page, plain, cipher);
+  }
+  bool decrypt(AesGcm::Nonce count, Bytes page, Bytes cipher, const Tag& seal,
+               std::byte* plain) const override {
+    return same_tag(seal, gcm_.decrypt(count, page, cipher, plain));
+  }
+
+ private:
+  AesGcm gcm_;
+};
+
+class PageSealer::SyntheticNonce final : public Cipher {
+ public:
+  explicit SyntheticNonce(const Key& key)
+      : hash_(derive_key(key, "page hash", {})), veil_(key), stream_(derive_key(key, "page stream", {})) {}
+
+  Tag encrypt(AesGcm::Nonce count, Bytes page, Bytes plain, std::byte* cipher) const override {
+    const Tag seal = seal_of(count, page, plain);
+    stream_.encrypt(nonce_from(seal), {}, plain, cipher);
+    return seal;
+  }
+  bool decrypt(AesGcm::Nonce count, Bytes page, Bytes cipher, const Tag& seal,
+               std::byte* plain) const override {
+    std::ignore = stream_.decrypt(nonce_from(seal), {}, cipher, plain);
+    return same_tag(seal, seal_of(count, page, {plain, cipher.size()}));
+  }
+
+ private:
+  [[nodiscard]] Tag seal_of(AesGcm::Nonce count, Bytes page, Bytes plain) const {
+    return veil_(hash_.authenticate(count, {plain, page}));
+  }
+
+  AesGcm hash_;
+  TagVeil veil_;
+  AesGcm stream_;  // Only for its counter mode.
+};
+
+PageSealer::PageSealer(const Key& key, Sealing sealing) {
+  if (sealing == Sealing::counted_nonce) {
+    cipher_ = std::make_unique<CountedNonce>(key);
+  } else {
+    cipher_ = std::make_unique<SyntheticNonce>(key);
+  }
+}
+
 PageSealer::~PageSealer() = default;
+
+// The number of blank bytes goes with the version, since a page that was compressed may be mended whole.
+void PageSealer::seal_blocks(Page page, wire::Version version, Bytes blocks, wire::SealedPage& sealed) const {
+  const uint32_t blank_bytes = kPageBytes - blocks.size();
+  sealed.seal = cipher_->encrypt({version, blank_bytes}, std::as_bytes(std::span(&page, 1)), blocks,
+                                 std::fill_n(sealed.ciphertext.data(), blank_bytes, std::byte{}));
+  sealed.checksum = page_checksum(sealed, version);
+}
+
+bool PageSealer::open_blocks(Page page, wire::Version version, const wire::SealedPage& sealed,
+                             std::span<std::byte> blocks) const {
+  const uint32_t blank_bytes = kPageBytes - blocks.size();
+  return cipher_->decrypt({version, blank_bytes}, std::as_bytes(std::span(&page, 1)),
+                          Bytes(sealed.ciphertext).subspan(blank_bytes), sealed.seal, blocks.data());
+}
 
 void PageSealer::seal(Page page, wire::Version version, const std::byte* plain,
                       wire::SealedPage& sealed) const {
-  schedule_->seal(page, version, {plain, kPageBytes}, sealed);
+  seal_blocks(page, version, steady_copy_of(plain), sealed);
 }
 
 void PageSealer::seal_compressed(Page page, wire::Version version, const std::byte* plain,
                                  wire::SealedPage& sealed) const {
   constexpr size_t kLongestThatPays = kPageBytes * 15 / 16;
   std::array<char, kLongestThatPays> packed;
-  std::array<char, kPageBytes> steady;  // The page's process could change it under LZ4's hands.
-  std::memcpy(steady.data(), plain, kPageBytes);
-  size_t size = LZ4_compress_default(steady.data(), packed.data(), kPageBytes, kLongestThatPays);
+  const auto steady = steady_copy_of(plain);
+  size_t size = LZ4_compress_default(reinterpret_cast<const char*>(steady.data()), packed.data(), kPageBytes,
+                                     kLongestThatPays);
   if (size == 0) return seal(page, version, plain, sealed);
   while (size % wire::kBlockBytes != 0) packed[size++] = 0;
-  schedule_->seal(page, version, std::as_bytes(std::span(packed)).first(size), sealed);
+  seal_blocks(page, version, std::as_bytes(std::span(packed)).first(size), sealed);
 }
 
 bool PageSealer::open(Page page, wire::Version version, const wire::SealedPage& sealed,
                       std::byte* plain) const {
   const size_t size = kPageBytes - wire::blank_blocks_of(sealed.ciphertext) * wire::kBlockBytes;
-  if (size == kPageBytes) return schedule_->open(page, version, sealed, {plain, kPageBytes});
+  if (size == kPageBytes) return open_blocks(page, version, sealed, {plain, kPageBytes});
   std::array<char, kPageBytes> packed;
   // The partial form stops at the end of the page, and so ignores the padding.
-  return schedule_->open(page, version, sealed, std::as_writable_bytes(std::span(packed)).first(size)) &&
+  return open_blocks(page, version, sealed, std::as_writable_bytes(std::span(packed)).first(size)) &&
          LZ4_decompress_safe_partial(packed.data(), reinterpret_cast<char*>(plain), static_cast<int>(size),
                                      kPageBytes, kPageBytes) == kPageBytes;
 }

@@ -1,5 +1,5 @@
-// Seals pages with AES-256-GCM. The version is the nonce, and a host never issues one twice, so a page that
-// opens under the version in the page table is the latest copy, whatever a donor did.
+// Encrypts pages, and binds each to its number and version. A host never issues a version twice, so a page
+// that opens under the version in the page table is the latest copy, whatever a donor did.
 #pragma once
 
 #include <array>
@@ -25,10 +25,18 @@ T random_value() {
 // Covers the ciphertext, the seal and the version.
 uint64_t page_checksum(const wire::SealedPage& page, wire::Version version);
 
+enum class Sealing : uint8_t {
+  // AES-256-GCM with the version as the nonce, for processes that a daemon of release 0.6.0 took on.
+  counted_nonce,
+  // The seal is a keyed hash of the page, its number and its version, and serves as the nonce. So a clone of
+  // this host, which gives the same version to other contents, shows nothing of either.
+  synthetic_nonce,
+};
+
 // Safe to use from several threads at once.
 class PageSealer {
  public:
-  explicit PageSealer(const Key& key);
+  explicit PageSealer(const Key& key, Sealing sealing = Sealing::synthetic_nonce);
   ~PageSealer();
 
   // Sets the checksum too. `plain` is one page.
@@ -42,8 +50,15 @@ class PageSealer {
                           std::byte* plain) const;
 
  private:
-  struct Schedule;
-  std::unique_ptr<Schedule> schedule_;
+  class Cipher;
+  class CountedNonce;
+  class SyntheticNonce;
+
+  void seal_blocks(Page page, wire::Version version, Bytes blocks, wire::SealedPage& sealed) const;
+  [[nodiscard]] bool open_blocks(Page page, wire::Version version, const wire::SealedPage& sealed,
+                                 std::span<std::byte> blocks) const;
+
+  std::unique_ptr<const Cipher> cipher_;
 };
 
 }  // namespace farfence

@@ -8,7 +8,7 @@ namespace farfence::net {
 namespace {
 
 constexpr uint64_t kBytePerNanosecond = 8'000'000'000;
-constexpr size_t kThousandOnTheWire = 1000 - 56 - 28;
+constexpr size_t kThousandOnTheWire = 1000 - 72 - 28;
 constexpr Instant kStart{1h};
 
 Duration least_time(size_t bytes, uint64_t bits_per_second) {

@@ -3,6 +3,7 @@
 
 #include <bit>
 
+#include "crypto/tag_veil.h"
 #include "net/cluster_keys.h"
 #include "net/envelope.h"
 #include "net/path.h"
@@ -24,8 +25,8 @@ class Session {
   Session(uint64_t id, const Key& sending, const Key& receiving, HeldKey made_under,
           const wire::Announcement& other_end)
       : id_(id),
-        sending_(sending),
-        receiving_(receiving),
+        sending_(sending, other_end),
+        receiving_(receiving, other_end),
         made_under_(std::move(made_under)),
         other_end_(other_end) {}
 
@@ -48,7 +49,16 @@ class Session {
   Path path;
 
  private:
-  static Tag tag_under(const AesGcm& cipher, const Envelope& envelope, Bytes added, uint32_t callers_port,
+  struct Direction {
+    Direction(const Key& key, const wire::Announcement& other_end) : cipher(key) {
+      if ((other_end.shared_features() & wire::kVeiledTags) != 0) veil.emplace(key);
+    }
+
+    AesGcm cipher;
+    std::optional<TagVeil> veil;
+  };
+
+  static Tag tag_under(const Direction& keys, const Envelope& envelope, Bytes added, uint32_t callers_port,
                        Bytes head, Bytes payload) {
     if (envelope.purpose == Purpose::sealed_reply || envelope.purpose == Purpose::rehearsal) {
       // The head says where it ends, and is covered as far as it says.
@@ -59,12 +69,14 @@ class Session {
     const std::array<uint32_t, 4> bound{envelope.delay_ns,
                                         uint32_t{envelope.message_bytes} << 16 | callers_port,
                                         envelope.stamp_ns, std::bit_cast<uint32_t>(envelope.echo)};
-    return cipher.authenticate({envelope.counter, stream}, {bytes_of(bound), added, head, payload});
+    const Tag tag =
+        keys.cipher.authenticate({envelope.counter, stream}, {bytes_of(bound), added, head, payload});
+    return keys.veil ? (*keys.veil)(tag) : tag;
   }
 
   uint64_t id_;
-  AesGcm sending_;
-  AesGcm receiving_;
+  Direction sending_;
+  Direction receiving_;
   HeldKey made_under_;
   wire::Announcement other_end_;
 };

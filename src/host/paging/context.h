@@ -46,7 +46,10 @@ class SharedFlag {
 // log, whatever is atomic, and whatever changes only while the gate is closed.
 struct Context : PartitionParts {
   explicit Context(const PartitionParts& parts)
-      : PartitionParts(parts), map(replicas.map), table(replicas, channel), sealer(replicas.record.key) {}
+      : PartitionParts(parts),
+        map(replicas.map),
+        table(replicas, channel),
+        sealer(replicas.record.key, replicas.record.sealing()) {}
 
   [[nodiscard]] uint64_t free_frames() const {
     const uint64_t allowance = frames.allowance();

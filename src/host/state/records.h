@@ -129,6 +129,9 @@ struct PartitionRecord {
   // The latest version that was sent. Zero: the page reads as zeros unless it is mapped or in the outbox.
   alignas(kPageBytes) std::array<std::atomic<wire::Version>, kArenaPages> versions;
 
+  [[nodiscard]] Sealing sealing() const {
+    return (needs & channel::kSyntheticNonces) != 0 ? Sealing::synthetic_nonce : Sealing::counted_nonce;
+  }
   [[nodiscard]] size_t copies() const { return kLeastCopies + extra_copies; }
   [[nodiscard]] uint64_t first_ticket() const {
     return (ticket / wire::kTicketsOfProcess + fork + 1) * wire::kTicketsOfProcess + extra_copies;

@@ -61,6 +61,7 @@ Result<std::shared_ptr<ServedProcess>> Processes::start_new(std::shared_ptr<Run>
   auto replicas = replicas_.take();
   FARFENCE_TRY(replicas);
   (*replicas)->record.key = random_value<Key>();
+  (*replicas)->record.needs |= channel::kSyntheticNonces;
   (*replicas)->record.ticket = random_value<uint64_t>() | 1;
   (*replicas)->record.extra_copies = runs_.spec_of(*run).copies_wanted() - kLeastCopies;
   return ServedProcess::start(services_,

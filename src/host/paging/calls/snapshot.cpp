@@ -55,6 +55,7 @@ Snapshot::Snapshot(Context& context, Loader& loader, const Outbox& outbox, Evict
       repair_wait_(context.map, repair, now) {
   stage_ = ForkStage::repairing;
   child_.replicas->record.key = context.replicas.record.key;
+  child_.replicas->record.needs |= context.replicas.record.needs & channel::kSyntheticNonces;
   child_.replicas->record.ticket = context.replicas.record.ticket;
   child_.replicas->record.extra_copies = context.replicas.record.extra_copies;
   child_.replicas->map.draw_on(context.run.room);
