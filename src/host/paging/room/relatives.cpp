@@ -115,11 +115,12 @@ bool Relatives::repair_together(Extent extent, const Copies& kept, Instant now) 
            std::ranges::count(held, offer.donor, &Copy::donor) == 0 && offer.id > last_cloned_[extent].id;
   };
   repairing_.insert(extent);
-  std::unique_lock lock(shares_.mutex);
+  // The clone must get its number while the offer stands, since a parting bars only the numbers given before
+  // it.
+  const std::lock_guard lock(shares_.mutex);
   Shares::Share& share = share_of(extent);
   for (const CopyRef offer : share.offers) {
     if (offer.donor >= map.view().size() || !will_do(offer)) continue;
-    lock.unlock();
     last_cloned_[extent] = offer;
     map.make_way(extent, kept);
     context_.replicas.grants.add_shared_clone(extent, {.ref = offer});
