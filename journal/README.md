@@ -124,6 +124,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [overload](overload.md) | How overload is told from a fault |
 | [real-work-judges-donors](real-work-judges-donors.md) | Lost writes count against a donor that passes its trials |
 | [host-identity](host-identity.md) | Boots, twins and backups |
+| [cloned-hosts](cloned-hosts.md) | A running host that is cloned, or set back to a snapshot |
 
 ## Donors
 

@@ -16,7 +16,7 @@ Wrong guesses at the second part: that the donor passed for busy, and that a sca
 
 **Cost.** A change of port loses the answers that were on their way to it, from any donor, and those requests are repeated. The time doubles with each change until an answer comes, so a long queue cannot keep that up.
 
-**Left.** If the dead flow is the one that carries a host's heartbeats to a donor, that donor counts as down for that host, and is replaced like any other.
+**Since then,** [detours](dead-flows-hang-reads-and-repairs.md) have replaced the third part, and its cost.
 
 **Tests.** `test_a_donor_that_passes_trials_and_loses_writes_is_gone_around_and_named[bad_flows]` and `test_writes_find_another_flow_to_a_donor_that_cannot_be_gone_around`.
 The second names ports in a set, because with two adjacent `!=` matches of ports its nft rule dropped the trials too.

@@ -13,6 +13,6 @@ The daemons were real. The pause was simulated by a time namespace, which sets t
 
 **Since then,** a unit test showed that one donor whose date was far ahead switched the check off, because the latest date was kept. Each donor is now measured against its own earlier date, a newcomer against the last one heard, and a jump either way raises the doubt.
 
-**Left.** If the donors' dates are wrong too, by as much as the pause, nothing shows it.
+**Left.** If the donors' dates are wrong too, by as much as the pause, nothing shows it. So [witnesses](wrong-dates-hide-a-holder.md) have since replaced both clocks.
 
-**Tests.** `test_a_last_holder_that_nobody_remembers_is_waited_for`, by a host whose clocks were paused, in `tests/faults/repair/test_rescue_with_few_seeds.py`, and `AWrongDateNeitherHidesOneNorKeepsItGoing`.
+**Tests.** `test_a_last_holder_that_nobody_remembers_is_waited_for`, by a host whose clocks were paused, in `tests/faults/repair/test_rescue_with_few_seeds.py`.

@@ -6,7 +6,7 @@ target_link_libraries(farfence_net PUBLIC farfence_crypto absl::flat_hash_map)
 farfence_unit_test(net_test
   SOURCES address_test.cpp cluster_keys_test.cpp injected_link_test.cpp path_mtu_test.cpp rate_finder_test.cpp
           mark_finder_test.cpp security_test.cpp session_table_test.cpp steering_test.cpp
-          transport_test.cpp waiter_test.cpp
+          flows_test.cpp history_test.cpp transport_test.cpp waiter_test.cpp
   LIBRARIES farfence_net)
 
 add_executable(transport_bench transport_bench.cpp)

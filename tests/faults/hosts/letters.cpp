@@ -7,7 +7,7 @@
 
 int main() {
   constexpr size_t kPageBytes = 4096;
-  std::vector<char> heap(size_t{8} << 20);
+  std::vector<char> heap(size_t{3} << 20);
   std::cout << "answer: ready\n" << std::flush;
   for (std::string line; std::getline(std::cin, line);) {
     std::set<char> letters;

@@ -25,7 +25,7 @@ ip link set lo up; ip link set eth0 up mtu 9000; ip address add 10.0.0.2/24 dev 
   echo "the daemon has ended"; sleep 1
 done) &
 until [ -S /run/farfence/host.sock ]; do sleep 0.1; done
-/bin/farfence run --attach at-once --limit 2M -- /bin/letters
+/bin/farfence run --attach at-once --limit 1M -- /bin/letters
 echo "answer: status $?"
 sleep 1000
 """
@@ -67,7 +67,7 @@ class SavedMachine:
         ours, theirs = socket.socketpair()
         with ours, theirs, open(self._console, "w") as console:
             self._qemu = self._rig.spawn(
-                ["qemu-system-x86_64", "-accel", "tcg", "-cpu", "max", "-smp", 2, "-m", 512, "-nodefaults",
+                ["qemu-system-x86_64", "-accel", "tcg", "-cpu", "max", "-m", 512, "-nodefaults",
                  "-display", "none", "-no-reboot", "-serial", "stdio",
                  "-chardev", f"socket,id=monitor,fd={theirs.fileno()}", "-mon", "monitor,mode=control",
                  "-netdev", "tap,id=net,ifname=guest,script=no,downscript=no",
@@ -92,9 +92,12 @@ class SavedMachine:
     def console(self):
         return self._console.read_text(errors="replace")
 
+    def tell(self, command):
+        print(command, file=self._qemu.stdin, flush=True)
+
     def ask(self, command):
         """The program's answer, or else the news that its daemon has ended."""
-        print(command, file=self._qemu.stdin, flush=True)
+        self.tell(command)
         return self.next_news()
 
     def next_news(self):
@@ -106,10 +109,13 @@ class SavedMachine:
         wait_until(lambda: self._order("query-status")["status"] == "postmigrate", PATIENCE)
         self._order("cont")
 
-    def go_back_to(self, name):
+    def switch_off(self):
         self._monitor.close()
         self._qemu.kill()
         self._qemu.wait()
+
+    def go_back_to(self, name):
+        self.switch_off()
         self._start("-incoming", f"exec:cat {self._rig.dir / name}")
         wait_until(lambda: self._order("query-status")["status"] != "inmigrate", PATIENCE)
         self._order("cont")

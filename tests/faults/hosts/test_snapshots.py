@@ -2,7 +2,7 @@
 
 import pytest
 
-from hosts.saved_machine import SavedMachine, make_network
+from hosts.saved_machine import PATIENCE, SavedMachine, make_network
 from local_cluster import wait_until
 from rig import Rig
 
@@ -19,23 +19,34 @@ class BesideAGuest(Rig):
         return self._ips[int(node.removeprefix("donor"))]
 
 
-@pytest.fixture
-def machine(own_network, make_cluster):
-    return SavedMachine(make_cluster(BesideAGuest, donors=2))
+def test_a_second_run_stops_and_leaves_the_first_runs_pages_alone(own_network, make_cluster):
+    machine = SavedMachine(make_cluster(BesideAGuest, donors=2))
+    assert machine.ask("fill a") == "a"
+    machine.save("clone")
+    assert machine.ask("fill b") == "b"
+    machine.save("original")
+
+    machine.go_back_to("clone")
+    assert machine.ask("fill c") == "the daemon has ended", "donors took the clone's pages"
+    assert "is a clone or was set back" in machine.console()
+    assert machine.next_news() == "the daemon has ended"
+    assert "is a copy made in use" in machine.console()
+
+    machine.go_back_to("original")
+    assert machine.ask("read") == "b"
 
 
-def test_explore(machine):
-    import time
-    def ask(c):
-        print(time.strftime("%T"), c, "->", machine.ask(c), time.strftime("%T"), flush=True)
-    ask("fill a")
-    machine.save("early")
-    ask("fill b")
-    machine.save("latest")
-    machine.go_back_to("early")
-    ask("fill c")
-    time.sleep(5)
-    print(machine.console())
-    machine.go_back_to("latest")
-    ask("read")
-    print(machine.console())
+@pytest.mark.known_bug("restarted-donors-serve-a-snapshot", shows="donors took")
+def test_a_second_run_stops_though_every_donor_has_restarted(own_network, make_cluster):
+    rig = make_cluster(BesideAGuest, donors=2)
+    machine = SavedMachine(rig)
+    machine.save("snapshot")
+    assert machine.ask("fill a") == "a"
+    machine.switch_off()
+    for donor in rig.donors:
+        rig.kill(donor)
+        rig.revive(donor)
+    machine.go_back_to("snapshot")
+    machine.tell("fill b")
+    wait_until(lambda: "was set back" in machine.console() or rig.counter("pages_written"), PATIENCE)
+    assert not rig.counter("pages_written"), "donors took the snapshot's pages"

@@ -9,6 +9,7 @@ import pytest
 
 import manual
 from local_cluster import BUILD, execute
+from losses import give_up_unknown_donors
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
@@ -35,6 +36,7 @@ def read_after_a_loss(pair, commands):
         assert program.stdout.readline() == "ready\n"
     pair.kill("donor0")
     pair.restart("donor1", empty=True)
+    give_up_unknown_donors(pair)
     return [finish(program, "\n") for program in programs]
 
 
