@@ -1,6 +1,7 @@
 // The calling side of the transport: authenticated requests over UDP.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -32,7 +33,7 @@ struct Reply {
   Duration transit{};              // Likewise: how long it and its request were on their way.
 };
 
-// One socket, used by one thread at a time. No call blocks. A send may replace the socket behind `fd`.
+// For one thread at a time. No call blocks. Any call may replace what is behind `fd`; see flows.h.
 class CallerPort : public Sender {
  public:
   virtual std::optional<Reply> receive() = 0;
@@ -51,6 +52,9 @@ class Caller {
     Ip bind_ip = 0;      // Requests to addresses of its family leave from it. See UdpSocket::reach.
     std::shared_ptr<InjectedLink> link;
     std::shared_ptr<LinkGauge> gauge = std::make_shared<LinkGauge>(0);
+    // If it is set, the caller keeps a history; see history.h. Any thread calls this once that listener has
+    // proved that this process has run before, or runs elsewhere too.
+    std::function<void(Address listener)> on_other_run;
   };
 
   static Result<std::unique_ptr<Caller>> create(const Options& options);

@@ -20,7 +20,6 @@
 #include "host/daemon/operators_port.h"
 #include "host/daemon/processes/later_features.h"
 #include "host/daemon/processes/owners.h"
-#include "host/state/numbering.h"
 #include "members/members_file.h"
 #include "net/address.h"
 #include "net/resolver.h"
@@ -64,8 +63,6 @@ void note_donors(const Fleet& fleet, Members& members) {
   }
 }
 
-Duration time_asleep() { return machine_uptime() - clock_now().time_since_epoch(); }
-
 void wait_until(Duration between_looks, const std::function<bool()>& condition) {
   while (!condition()) std::this_thread::sleep_for(between_looks);
 }
@@ -102,6 +99,18 @@ void leave_donors(const Processes& processes, Fleet& fleet) {
   std::_Exit(status);
 }
 
+// The donors' pages are the other run's by now, so no daemon may ever go on from this state.
+[[noreturn]] void give_way(const StateDir& state, Address donor) {
+  state.note_outdated();
+  spdlog::error(
+      "the donor at {} has served this very daemon in another run, so this machine is a clone or was set "
+      "back "
+      "to a snapshot. Its programs' pages are out of date; reboot it",
+      donor);
+  await_log();
+  std::_Exit(EXIT_FAILURE);
+}
+
 Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, net::Caller& caller, int stop,
                const std::function<void(Address)>& on_ready) {
   auto recorded = recorded_runs(options.state_dir);
@@ -124,7 +133,6 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                              .scatters_up_to = options.scatters_up_to,
                              .group_extents = options.group_bytes / kExtentBytes,
                              .restoring = true,
-                             .time_asleep = time_asleep,
                              .wake = [&] { fleet_bell.ring(); }});
   LinkScheduler link(0);
   if (options.cache.fence) caller.gauge().report_to([&](double rate) { link.set_rate(rate); });
@@ -247,7 +255,8 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
                            .identity_key = state->identity_key(),
                            .bind_ip = options.listen.ip,
                            .link = net::make_link(options.injection),
-                           .gauge = std::make_shared<net::LinkGauge>(options.link_bits_per_second)});
+                           .gauge = std::make_shared<net::LinkGauge>(options.link_bits_per_second),
+                           .on_other_run = [&](Address donor) { give_way(*state, donor); }});
   FARFENCE_TRY(caller);
   return serve(options, *state, **cache, **caller, stop->get(), on_ready);
 }
