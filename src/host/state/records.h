@@ -37,6 +37,7 @@ struct alignas(256) DonorRecord {
   Name failure_domain;
   std::atomic<uint32_t> capacity_extents;  // As configured.
   std::atomic<uint64_t> forged_in;         // The last generation in which it served a forged page, or zero.
+  std::atomic<uint64_t> witness;           // Which start of it is one, or zero. See BlindSpell.
 };
 
 // Tells the file that a daemon was using from a copy of it.
@@ -62,8 +63,8 @@ struct HostRecord {
   std::atomic<wire::Version> last_version;
   std::atomic<wire::CopyId> last_copy;
   std::atomic<uint64_t> last_fork;
-  std::atomic<Instant> informed_at;  // See BlindSpell. Zero until a donor first answers.
-  std::atomic<Duration> date_lead;   // Of a donor's date over that clock.
+  std::atomic<Instant> informed_at;  // It knew every holder then. Zero until the first copy.
+  std::atomic<Duration> date_lead;   // Only release 0.6.0 uses it.
   std::atomic<uint32_t> donor_count;
   std::atomic<uint64_t> configured_copies;  // The room on donors that configured reservations hold.
   alignas(kPageBytes) std::array<DonorRecord, kMaxDonors> donors;
@@ -128,6 +129,9 @@ struct PartitionRecord {
   // The latest version that was sent. Zero: the page reads as zeros unless it is mapped or in the outbox.
   alignas(kPageBytes) std::array<std::atomic<wire::Version>, kArenaPages> versions;
 
+  [[nodiscard]] Sealing sealing() const {
+    return (needs & channel::kSyntheticNonces) != 0 ? Sealing::synthetic_nonce : Sealing::counted_nonce;
+  }
   [[nodiscard]] size_t copies() const { return kLeastCopies + extra_copies; }
   [[nodiscard]] uint64_t first_ticket() const {
     return (ticket / wire::kTicketsOfProcess + fork + 1) * wire::kTicketsOfProcess + extra_copies;
