@@ -15,7 +15,8 @@ BUILD = Path(os.environ.get("FARFENCE_BUILD", ROOT / "build"))
 FARFENCE = BUILD / "bin" / "farfence"
 # Set by `scripts/test starved`. Daemons then get so little processor time that waits must be longer.
 STARVED = "FARFENCE_STARVED" in os.environ
-SLOWNESS = 10 if STARVED else 1
+IN_A_GUEST = "FARFENCE_GUEST_REPORTS" in os.environ  # Its processor is emulated.
+SLOWNESS = 10 if STARVED else 4 if IN_A_GUEST else 1
 MiB = 1 << 20
 GiB = 1 << 30
 
