@@ -6,4 +6,6 @@
 
 **Fix.** It also waits, within the same 10 s, for a donor that has said that it will be back.
 
-**Test.** `tests/faults/hosts/test_shutdowns.py`, which fails on 0.6.0.
+That alone failed the test once in 160 runs. By reading, the donor's last count was older than the program's copies, so the host now adds those that it has placed since.
+
+**Tests.** `tests/faults/hosts/test_shutdowns.py`, which fails on 0.6.0, and `FleetTest.AShutdownWaitsForACopyThatIsNewerThanItsDonorsCount`.

@@ -434,6 +434,18 @@ TEST_F(FleetTest, ACopyWhoseGrantWentUnansweredIsNotFreedUnseen) {
   EXPECT_EQ(donors_.at(third).frees, 0);
 }
 
+// These donors never count it, as if each heartbeat had overtaken the grant.
+TEST_F(FleetTest, AShutdownWaitsForACopyThatIsNewerThanItsDonorsCount) {
+  run_for(1s);
+  const CopyRef copy = fleet_.copies.add_on(0);
+  EXPECT_TRUE(fleet_.copies.some_to_free(/*any=*/true));
+  run_for(10s);
+  fleet_.copies.release(copy);
+  EXPECT_TRUE(fleet_.copies.some_to_free(/*any=*/true));
+  run_for(10s);
+  EXPECT_FALSE(fleet_.copies.some_to_free(/*any=*/true));
+}
+
 class BlindSpellTest : public testing::Test {
  protected:
   BlindSpellTest() {
