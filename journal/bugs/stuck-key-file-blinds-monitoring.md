@@ -6,7 +6,7 @@
 
 **Cause.** Each status read the file, and the exporter waited 30 s for a node that said it was working.
 
-**Fix.** A thread reads the file. One status waits 5 s for it, and the later ones report it at once. The exporter waits 3 s for any node.
+**Fix.** A thread reads the file. One status waits 2 s for it, and the later ones report it at once. The exporter waits 3 s for any node.
 
 **Cost.** Two short threads for each status. A node whose status takes over 3 s is down for that scrape. Such a daemon still does not stop in order until the file opens.
 

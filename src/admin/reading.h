@@ -2,13 +2,11 @@
 
 #include <filesystem>
 #include <functional>
-#include <future>
 #include <mutex>
-#include <thread>
+#include <optional>
 
 #include "base/result.h"
-#include "base/thread_room.h"
-#include "base/time.h"
+#include "base/side_thread.h"
 
 namespace farfence::admin {
 
@@ -25,32 +23,23 @@ class Reading {
 
   Result<T> operator()() {
     const std::scoped_lock lock(mutex_);
-    if (!outcome_.valid() || outcome_.wait_for(0s) == std::future_status::ready) {
-      if (!start()) return read_();
-      if (outcome_.wait_for(kPatience) == std::future_status::ready) return outcome_.get();
+    if (!thread_ || thread_->has_ended()) {
+      const auto task = std::make_shared<std::packaged_task<Result<T>()>>(read_);
+      outcome_ = task->get_future();
+      thread_.emplace([task] { (*task)(); });
     }
+    if (thread_->await_end(kPatience)) return outcome_.get();
     return fail("the reading of {} does not end", path_.string());
   }
 
  private:
-  static constexpr Duration kPatience = 5s;
-
-  // False if the daemon is out of threads.
-  bool start() try {
-    require_room_for_thread();
-    std::packaged_task<Result<T>()> task(read_);
-    auto outcome = task.get_future();
-    std::thread(std::move(task)).detach();
-    outcome_ = std::move(outcome);
-    return true;
-  } catch (const std::system_error&) {
-    return false;
-  }
+  static constexpr Duration kPatience = 2s;
 
   std::filesystem::path path_;
   std::function<Result<T>()> read_;
   std::mutex mutex_;
   std::future<Result<T>> outcome_;
+  std::optional<SideThread> thread_;
 };
 
 }  // namespace farfence::admin

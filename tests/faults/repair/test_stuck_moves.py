@@ -66,7 +66,7 @@ def test_copies_make_way_for_a_write_after_a_host_crashed_beside_a_dead_donor(ma
     rig.cli("resize", "donor2", "8G")
     time.sleep(1.5)  # A refusal is remembered for a second.
     before, freed = mib_at_refusal(), mib_of(rig, "ended_boot")
-    rig.cli("free-ended-boots", "--force")
+    rig.cli(*command_to_free_boots(rig))
     time.sleep(1.5)
     gained = mib_at_refusal() - before
     assert gained <= freed + 8, f"{gained - freed} MiB of free room were granted only once the ended boot was freed"
