@@ -7,6 +7,7 @@ import pytest
 from actors import BLOCK, Actor, Service
 from fleets import FOUR_RACKS, assert_dwindles, assert_shrinks_unless_refused, await_memory, loads, lose, mib_of
 from fleets import assert_repaired, reboot_slowly, slow_down_donors
+from hosts.test_reboots import command_to_free_boots
 
 
 @pytest.mark.known_bug("rebooted-donor-stays-empty", shows="have yet to move back")
