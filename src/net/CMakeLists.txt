@@ -1,12 +1,12 @@
 add_library(farfence_net STATIC
-  address.cpp caller.cpp cluster_keys.cpp delay_line.cpp envelope.cpp handshake.cpp inbox.cpp injected_link.cpp link_gauge.cpp listener.cpp
+  address.cpp caller.cpp cluster_keys.cpp delay_line.cpp envelope.cpp flows.cpp handshake.cpp inbox.cpp injected_link.cpp link_gauge.cpp listener.cpp
   loss_limit.cpp mark_finder.cpp outbound.cpp peer.cpp rate_finder.cpp reassembly.cpp resolver.cpp session_table.cpp steering.cpp udp_socket.cpp waiter.cpp)
 target_link_libraries(farfence_net PUBLIC farfence_crypto absl::flat_hash_map)
 
 farfence_unit_test(net_test
   SOURCES address_test.cpp cluster_keys_test.cpp injected_link_test.cpp path_mtu_test.cpp rate_finder_test.cpp
           mark_finder_test.cpp security_test.cpp session_table_test.cpp steering_test.cpp
-          transport_test.cpp waiter_test.cpp
+          flows_test.cpp history_test.cpp reassembly_test.cpp transport_test.cpp waiter_test.cpp
   LIBRARIES farfence_net)
 
 add_executable(transport_bench transport_bench.cpp)
