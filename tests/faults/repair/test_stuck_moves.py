@@ -7,6 +7,7 @@ import pytest
 from actors import BLOCK, Actor, Service
 from fleets import FOUR_RACKS, assert_dwindles, assert_shrinks_unless_refused, await_memory, loads, lose, mib_of
 from fleets import assert_repaired, reboot_slowly, slow_down_donors
+from hosts.test_reboots import command_to_free_boots
 
 
 @pytest.mark.known_bug("rebooted-donor-stays-empty", shows="have yet to move back")
@@ -66,7 +67,7 @@ def test_copies_make_way_for_a_write_after_a_host_crashed_beside_a_dead_donor(ma
     rig.cli("resize", "donor2", "8G")
     time.sleep(1.5)  # A refusal is remembered for a second.
     before, freed = mib_at_refusal(), mib_of(rig, "ended_boot")
-    rig.cli("free-ended-boots", "--force")
+    rig.cli(*command_to_free_boots(rig))
     time.sleep(1.5)
     gained = mib_at_refusal() - before
     assert gained <= freed + 8, f"{gained - freed} MiB of free room were granted only once the ended boot was freed"
