@@ -23,7 +23,7 @@ uint64_t hash_fields(const Record& record) {
 uint64_t check_of(const Header& header) { return hash_fields(header); }
 
 uint64_t whole_check_of(const Header& header) {
-  return XXH3_64bits(&header, offsetof(Header, whole_check)) | kTopBit;
+  return XXH3_64bits(&header, sizeof header - sizeof(uint64_t)) | kTopBit;
 }
 
 uint64_t check_of(const Claim& claim) { return hash_fields(claim); }
@@ -40,9 +40,9 @@ std::optional<Header> intact_header(const Front& front) {
   Header first = front.header;
   const Header& spare = front.spare_header;
   if (!begins_well(first)) return begins_well(spare) ? std::optional(spare) : std::nullopt;
-  if (!begins_well(spare) || spare.check != first.check || first.whole_check == whole_check_of(first))
+  if (!begins_well(spare) || spare.check != first.check || first.whole_check() == whole_check_of(first))
     return first;
-  if (spare.whole_check == whole_check_of(spare)) return spare;
+  if (spare.whole_check() == whole_check_of(spare)) return spare;
   // An earlier release wrote them, so either may be the damaged one. These choices drop no copy and no room.
   first.records = std::max(first.records, spare.records);
   first.resized = std::max(first.resized, spare.resized);

@@ -28,8 +28,11 @@ struct Header {
   // An operator's size, in extents, in the low half. It holds while the configured one is the high half.
   uint64_t resized = 0;
   uint64_t records = 0;  // So many may be in use, or one for each slot if that is more.
-  std::array<uint64_t, 24> spare{};
-  uint64_t whole_check = 0;  // Of all the rest. 0.6.0 neither reads it nor keeps it up to date.
+  std::array<uint64_t, 25> spare{};
+
+  // Covers all the rest. To 0.6.0 it is a spare word, which that copies and does not keep up to date.
+  [[nodiscard]] uint64_t& whole_check() { return spare.back(); }
+  [[nodiscard]] uint64_t whole_check() const { return spare.back(); }
 };
 
 // The donor that last opened the store.

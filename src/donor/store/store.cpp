@@ -17,13 +17,13 @@ namespace {
 // In turn, so that one is intact at every moment.
 void write_headers(layout::Front& front, layout::Header header) {
   header.check = layout::check_of(header);
+  header.whole_check() = layout::whole_check_of(header);
   for (layout::Header* place : {&front.spare_header, &front.header}) {
     place->draining = header.draining;
     place->resized = header.resized;
     place->records = header.records;
     place->spare = header.spare;
     layout::write_record(*place, header, header.check);
-    layout::store_in_order(place->whole_check, layout::whole_check_of(header));
   }
 }
 

@@ -523,7 +523,7 @@ TEST_F(SharedRoom, OutlastsDamageToEitherHeaderOfAnEarlierRelease) {
   ASSERT_TRUE(rig.store->resize(4));
   rig.store->set_draining(true);
   for (layout::Header* header : {&view.front().header, &view.front().spare_header}) {
-    view.front().header.whole_check = view.front().spare_header.whole_check = 0;
+    view.front().header.whole_check() = view.front().spare_header.whole_check() = 0;
     header->draining = header->resized = header->records = 0;
     rig.restart();
     ASSERT_EQ(std::tuple(rig.store->count_copies(kHost), rig.store->size_extents(), rig.store->draining()),

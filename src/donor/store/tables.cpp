@@ -38,7 +38,7 @@ void Tables::write_in_headers(uint64_t layout::Header::* word, uint64_t value) {
   auto& front = *reinterpret_cast<layout::Front*>(start_);
   for (layout::Header* header : {&front.spare_header, &front.header}) {
     write(header->*word, value);
-    write(header->whole_check, layout::whole_check_of(twin_of(*header)));
+    write(header->whole_check(), layout::whole_check_of(twin_of(*header)));
   }
 }
 

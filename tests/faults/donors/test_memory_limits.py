@@ -1,6 +1,7 @@
 """A donor lends no more than it may have, and stays within the memory that its start asked for."""
 
 import json
+import re
 import signal
 import time
 from pathlib import Path
@@ -36,7 +37,7 @@ def starts(rig, donor, wrapper, **options):
     if daemon.returncode is None:
         return True
     assert rig.await_exit(donor) != -signal.SIGKILL, "the kernel killed the donor"
-    assert "MiB" in rig.logs()[donor].splitlines()[-1], "it should name its limit"
+    assert re.search("[MG]iB", rig.logs()[donor].splitlines()[-1]), "it should name its limit"
     return False
 
 
