@@ -7,7 +7,7 @@ import sys
 import pytest
 
 from local_cluster import execute, wait_until
-from test_library import LIBRARY, python
+from test_library import LIBRARY
 from test_plugins import WITHOUT_PROC
 from test_privileges import DROP_ROOT, UNPRIVILEGED, assert_it_pages_and_may_still_dump_core, await_status, \
     evictor_of, start

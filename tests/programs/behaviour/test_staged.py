@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import BUILD, MiB, execute
-from machines import LINUX_6_12, after, faking
+from machines import LINUX_6_12, faking
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
