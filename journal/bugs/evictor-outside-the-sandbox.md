@@ -1,4 +1,4 @@
-# The evictor stayed outside the program's sandbox
+# The evictor stayed outside the program's sandbox (open for seccomp)
 
 **Found** by reading. A model that tested 0.6.0 showed the first row.
 
@@ -7,21 +7,18 @@ The evictor shares the program's memory, so whoever takes the program over can r
 | The program | The evictor | Now |
 |---|---|---|
 | Attached with the library alone and no `/proc`, and then gave up root | Stayed root, since it could not read the first thread's status | It asks the process's pidfd. Linux 6.12 cannot tell, so there the attach is refused |
-| Gave only its own threads a seccomp filter | Could make any call, unless it began as root | It takes the filter that it has as root. In a run that comes first, and otherwise within a second |
-| Gave itself Landlock rules | Could open any file, unless it began as root | It forbids itself all files and ports: in a run just before, and with the library alone at the start |
+| Gave itself Landlock rules | Could open any file, unless it began as root | It forbids itself all files and ports at its start. A foreign filter may kill for that, so there it waits until a run's program makes the same call |
+| Gave only its own threads a seccomp filter | Could make any call, unless it began as root | It still can, within those Landlock rules |
 
-| Instead | Why not |
-|---|---|
-| Always take the filter | `SECCOMP_FILTER_FLAG_TSYNC` fails once a thread has a filter of its own |
-| Always take the Landlock rules | A foreign filter may kill for those calls |
+**What we got wrong.** We had the evictor take the filter that it has as root, as soon as the first thread had one. A later `SECCOMP_FILTER_FLAG_TSYNC` then failed, since the two threads' filters differed.
+That call returns a thread's id, which programs take for success, so they ran without their sandbox. We took it out. Nor can the evictor share the program's filter, which may forbid the calls that paging needs.
 
-**Cost.** After the first thread has given itself a filter, `SECCOMP_FILTER_FLAG_TSYNC` fails, as it does for root. Every evictor now has that thread's status open, and reads it up to ten times a second.
+We also set `no_new_privs` for Landlock when root had no need to, and the library's filter copied it to the program.
 
-**What is left.**
+**What else is left.**
 
-- With the library alone or a raw call, the evictor follows up to a second late.
-- It does not see Landlock rules that come by a raw call in a run, or with the library alone under a foreign filter or without `/proc`.
-- Without `/proc` and outside a run, it sees no filter, no change of supplementary groups alone, and nothing once the first thread has ended.
-- If it shares one filter of the program's, it takes no other, since the first might kill for that.
+- With the library alone or a raw call, the evictor follows a change of user up to a second late.
+- Under a foreign filter or without `/proc`, it takes no Landlock rules with the library alone, or after a raw call.
+- Without `/proc` and outside a run, it sees no change of supplementary groups alone, and nothing once the first thread has ended.
 
-**Tests.** `tests/system/test_evictors_sandbox.py`.
+**Tests.** `tests/system/test_evictors_sandbox.py`, where `test_it_cannot_make_a_call_that_the_first_thread_has_given_up` is expected to fail.

@@ -1,11 +1,13 @@
-# A user who took all AIO requests got sandboxed services killed
+# A user who took all AIO requests got sandboxed services killed (open for some children)
 
 **Found by** a model that tested 0.6.0. The reason that was given blamed pinned pages.
 
 **Cause.** Under a foreign filter, no page may leave before [an AIO request holds the userfaultfd](../memory-tie.md). It was made at the first eviction, and any user can use up `fs.aio-max-nr` before that.
 
-**Fix.** It is made as the process attaches, which otherwise fails with that cause. A child of `fork` tries too. If it gets none, and no page has left its parent, it lives and tries again later, since most children only call `exec`.
+**Fix.** It is made as the process attaches, which otherwise fails with that cause.
 
-**Cost.** Under a foreign filter, or without io_uring, every paged process's end or `exec` waits about 75 ms for the kernel. Only those that had evicted a page did before.
+**Cost.** Under a foreign filter, or without io_uring, the end or `exec` of every process that attaches waits tens of milliseconds for the kernel. Only those that had evicted a page did before.
 
-**Tests.** `tests/programs/behaviour/test_later_needs.py`. The used-up limit is imitated by a filter.
+**Not fixed** for a child that is forked before any page has left its parent. We tried that, and a `fork`, exit and wait went from 2.3 ms to 17-29 ms. Most such children only call `exec`, and would still be killed if the limit were used up before the `fork`.
+
+**Tests.** `tests/programs/behaviour/test_later_needs.py`. The used-up limit is imitated by a filter. `test_so_has_its_child` is expected to fail.

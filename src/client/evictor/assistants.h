@@ -29,8 +29,7 @@ class Assistants {
   // Once farfence has installed its last filter.
   void note_filters() { filters_ = count_filters(); }
   // One that the program has since put on all its threads might kill it for a further kind of call.
-  [[nodiscard]] bool has_new_filter() const { return count_filters() != filters_; }
-  [[nodiscard]] bool may_have_new_filter() const { return !filters_ || has_new_filter(); }
+  [[nodiscard]] bool may_have_new_filter() const { return !filters_ || count_filters() != filters_; }
 
   // Carries out one order, if any is waiting. It may first start an assistant for the others.
   bool carry_out_order();

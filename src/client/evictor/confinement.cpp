@@ -2,8 +2,6 @@
 
 #include <linux/io_uring.h>
 
-#include <utility>
-
 #include "client/evictor/assistants.h"
 #include "client/os/seccomp.h"
 
@@ -15,7 +13,7 @@ constinit bool confined = false;
 }  // namespace
 
 MaybeFailure confine_this_thread() {
-  if (confined) return std::nullopt;
+  if (sys(SYS_getuid) > 0 && sys(SYS_geteuid) > 0) return std::nullopt;
   SeccompProgram filter(failing_with(EPERM));
   for (const int number : {SYS_futex, SYS_ioctl, SYS_write, SYS_madvise, SYS_process_madvise, SYS_sched_yield,
                            SYS_pread64, SYS_exit_group})
@@ -57,21 +55,23 @@ void give_up_files_and_ports() {
     uint64_t ports = 0;
     uint64_t scopes = 0;
   } rights;
-  long rules = -1;
+  const auto make_rules = [&] { return sys(SYS_landlock_create_ruleset, &rights, sizeof rights, 0); };
   const auto add = [&](uint64_t& kind, uint64_t right) {
     kind |= right;
-    const long stricter = sys(SYS_landlock_create_ruleset, &rights, sizeof rights, 0);
-    if (stricter < 0) kind &= ~right;
-    if (stricter >= 0) sys(SYS_close, std::exchange(rules, stricter));
-    return stricter >= 0;
+    const bool is_known = sys(SYS_close, make_rules()) == 0;
+    if (!is_known) kind &= ~right;
+    return is_known;
   };
   for (uint64_t* kind : {&rights.files, &rights.ports}) {
     for (uint64_t right = 1; right != 0 && add(*kind, right);) right <<= 1;
   }
   constexpr uint64_t kAbstractSockets = 1;  // The next is for signals, which the thread must send.
   add(rights.scopes, kAbstractSockets);
-  sys(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
-  sys(SYS_landlock_restrict_self, rules, 0);
+  const long rules = make_rules();
+  // Only if it must, since the library's filter copies that flag to the program's threads.
+  if (sys(SYS_landlock_restrict_self, rules, 0) == -EPERM &&
+      sys(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0)
+    sys(SYS_landlock_restrict_self, rules, 0);
   sys(SYS_close, rules);
 }
 

@@ -7,7 +7,7 @@
 namespace farfence::client {
 
 // Gives up every system call that the thread does not need. The program can then no longer put a filter on
-// all its threads, so this is only for root, and for a program that has a filter which the thread lacks.
+// all its threads, so it does nothing unless the thread is root.
 MaybeFailure confine_this_thread();
 bool is_confined();
 // For a new thread, since a child of fork inherits the last one's note.

@@ -22,10 +22,6 @@ namespace {
 // Orders come in bursts, and waking a sleeping CPU costs about this much.
 constexpr uint64_t kSpinMicroseconds = 50;
 
-MaybeFailure confine_if_root() {
-  return sys(SYS_getuid) > 0 && sys(SYS_geteuid) > 0 ? std::nullopt : confine_this_thread();
-}
-
 // The kernel moves pages only in the caller's address space, so only there does it notice an unmapped range.
 bool is_for_this_process(int userfaultfd) {
   const auto hole = static_cast<uintptr_t>(sys_mmap(0, 2 * kPageBytes, PROT_NONE, kAnonymous));
@@ -148,17 +144,16 @@ MaybeFailure Evictor::join_daemon() {
   }
   assistants_.open(*channel_, ready_.doorbell, clone_flags_);
   if (auto failure = try_later_calls()) return failure;
-  sys(SYS_chdir, "/");  // Keeps no file system busy.
-  // The library alone would not see the program's own rules.
-  if (ready_.is_alone != 0 && !may_have_foreign_filter()) give_up_files_and_ports();
-  if (auto failure = own_filters != 0 ? confine_if_root() : std::nullopt) return failure;
+  sys(SYS_chdir, "/");                                        // Keeps no file system busy.
+  if (!may_have_foreign_filter()) give_up_files_and_ports();  // One might kill for it.
+  if (auto failure = own_filters != 0 ? confine_this_thread() : std::nullopt) return failure;
 
   // A daemon that has died since it enrolled the process has left it to the next.
   if (auto failure = socket.await_answer(); failure && channel_->members.evictor_inode == 0) return failure;
   if (auto failure = remover_.register_staging(second_userfaultfd)) return failure;
   if (own_filters != 0) return std::nullopt;
   if (auto failure = filter_library()) return failure;
-  return confine_if_root();
+  return confine_this_thread();
 }
 
 MaybeFailure Evictor::map_channel() {
@@ -176,19 +171,8 @@ void Evictor::do_errand() {
   publish(phase_, serving);
 }
 
-void Evictor::follow_filter() {
-  have_done([this] { confine_beside_programs_filter(); });
-}
-
 void Evictor::follow_landlock() {
   have_done([] { give_up_files_and_ports(); });
-}
-
-// A thread that shares one of the program's filters is in its sandbox, which may kill for a further filter.
-void Evictor::confine_beside_programs_filter() {
-  if (assistants_.has_new_filter()) return;
-  assistants_.dismiss();
-  if (!confine_this_thread()) assistants_.note_filters();
 }
 
 bool Evictor::may_have_foreign_filter() const {
@@ -198,17 +182,6 @@ bool Evictor::may_have_foreign_filter() const {
 std::optional<long> Evictor::pidfd_to_borrow_by() const {
   if (may_have_foreign_filter()) return std::nullopt;
   return remover_.own_pidfd();
-}
-
-void Evictor::follow_untold_changes() {
-  if (const std::optional<Identity> changed = follower_.look(assistants_.thread_ids())) {
-    assistants_.dismiss();
-    follower_.follow(*changed);
-  }
-  // A filter for all threads reaches them one by one, under a lock for which the next reading waits.
-  if (const uint64_t programs = is_confined() ? 0 : follower_.count_programs_filters();
-      programs != 0 && programs > assistants_.count_filters().value_or(programs))
-    confine_beside_programs_filter();
 }
 
 void Evictor::serve() {
@@ -235,7 +208,10 @@ void Evictor::serve() {
       tell_of_kill(channel.kill_notice, pidfd_to_borrow_by());
       ring_doorbell(ready_.doorbell);
     }
-    if (follower_.is_look_due()) follow_untold_changes();
+    if (const std::optional<Identity> changed = follower_.look(assistants_.thread_ids())) {
+      assistants_.dismiss();
+      follower_.follow(*changed);
+    }
     if (worked) continue;
     spinner.spin_while(channel.evictor_bell, bell, kSpinMicroseconds);
     if (channel.evictor_bell == bell) watch.sleep_while(channel.evictor_bell, bell);

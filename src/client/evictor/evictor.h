@@ -56,8 +56,7 @@ class Evictor {
     if (programs) have_done([this, identity = *programs] { follower_.follow(identity); });
   }
 
-  // Before the program's first thread gives itself a seccomp filter, or Landlock rules.
-  void follow_filter();
+  // Before the program's first thread gives itself Landlock rules, which shows that its filters allow that.
   void follow_landlock();
 
   // PR_SET_MM_MAP, for which the program's own filter may kill its threads. `layout` is not far.
@@ -95,8 +94,6 @@ class Evictor {
   MaybeFailure join_daemon();
   MaybeFailure map_channel();
   void do_errand();
-  void follow_untold_changes();
-  void confine_beside_programs_filter();
   [[nodiscard]] bool may_have_foreign_filter() const;
   [[nodiscard]] std::optional<long> pidfd_to_borrow_by() const;
   [[noreturn]] void serve();

@@ -125,9 +125,9 @@ bool IdentityFollower::open() {
   followed_ = own ? own->identity : Identity::of_this_thread().value_or(Identity{});
   own_groups_ = own ? own->groups_digest : kUnknownGroups;
   next_look_ = __rdtsc() + kTicksBetweenLooks;
-  first_threads_status_ = open_in(AT_FDCWD, "/proc/self/status");
-  threads_ = -1;
+  first_threads_status_ = threads_ = -1;
   if (!can_change(followed_)) return true;
+  first_threads_status_ = open_in(AT_FDCWD, "/proc/self/status");
   if (first_threads_status_ < 0) first_threads_status_ = sys(SYS_pidfd_open, sys(SYS_getpid), 0);
   threads_ = open_in(AT_FDCWD, "/proc/self/task");
   return threads_ >= 0 || read_status(first_threads_status_);
@@ -178,18 +178,9 @@ std::optional<Identity> IdentityFollower::find_unprivileged_thread(std::span<con
   return found;
 }
 
-bool IdentityFollower::is_look_due() {
-  if (first_threads_status_ < 0 || __rdtsc() < next_look_) return false;
+std::optional<Identity> IdentityFollower::look(std::span<const Word> assistants) {
+  if (first_threads_status_ < 0 || __rdtsc() < next_look_) return std::nullopt;
   next_look_ = __rdtsc() + kTicksBetweenLooks;
-  return true;
-}
-
-uint64_t IdentityFollower::count_programs_filters() const {
-  Text status(first_threads_status_);
-  return status.skip_past("\nSeccomp_filters:") ? status.number().value_or(0) : 0;
-}
-
-std::optional<Identity> IdentityFollower::look(std::span<const Word> assistants) const {
   const std::optional<Status> first = read_status(first_threads_status_);
   if (!first) {
     const std::optional<Identity> other = find_unprivileged_thread(assistants);

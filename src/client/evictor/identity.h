@@ -30,12 +30,9 @@ class IdentityFollower {
   [[nodiscard]] bool open();
 
   void follow(const Identity& programs);
-  // Finds the changes that it is not told of, in the first thread, or once that has ended in another.
-  [[nodiscard]] std::optional<Identity> look(std::span<const Word> assistants) const;
-  // True at most ten times a second.
-  bool is_look_due();
-  // The first thread's seccomp filters. Zero if they are hidden.
-  [[nodiscard]] uint64_t count_programs_filters() const;
+  // Finds the changes that it is not told of, in the first thread, or once that has ended in another. Most
+  // calls return at once.
+  std::optional<Identity> look(std::span<const Word> assistants);
 
  private:
   [[nodiscard]] std::optional<Identity> find_unprivileged_thread(std::span<const Word> assistants) const;
@@ -43,8 +40,9 @@ class IdentityFollower {
   Identity followed_;
   // A digest of the supplementary groups, which the thread either keeps or drops whole. Zero is for none.
   uint64_t own_groups_ = 0;
+  // These two are not opened if there is nothing to give up.
   long first_threads_status_ = -1;  // Or without /proc, its pidfd.
-  long threads_ = -1;               // Not opened if there is nothing to give up.
+  long threads_ = -1;
   uint64_t next_look_ = 0;
 };
 

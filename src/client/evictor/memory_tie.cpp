@@ -31,12 +31,13 @@ void MemoryTie::start_with(std::span<const int> userfaultfds) {
 }
 
 // Many machines forbid io_uring, and a foreign filter may kill a program that tries it. Any user can use up
-// the machine's AIO requests, so one is taken now. A child of fork that may never need it tries again later.
+// the machine's AIO requests, so one is taken now. But it slows the process's end, so a child of fork waits
+// until data is about to leave.
 MaybeFailure MemoryTie::open(uint32_t own_filters, bool more_to_come) {
   if (own_status_number("\nSeccomp_filters:") == own_filters) tie_by_ring(more_to_come);
   if (founder == 0) founder = sys(SYS_getpid);
   const bool can_wait = founder != sys(SYS_getpid) && !needed_;
-  if (tie_rest() || can_wait) return std::nullopt;
+  if (can_wait || tie_rest()) return std::nullopt;
   return Failure{FARFENCE_ERROR_SYSTEM,
                  Message({"without io_uring, or under a seccomp filter, paging needs io_setup and io_submit, "
                           "which are refused: allow them, or raise fs.aio-max-nr if that is used up"})};

@@ -191,12 +191,12 @@ std::optional<long> handle_call_on_memory(Attachment& attachment, const SystemCa
   }
 }
 
-// Into a sandbox. The first thread stands for the process.
-void have_evictor_follow(void (Evictor::*follow)()) {
+// The first thread stands for the process.
+void have_evictor_follow_landlock() {
   Attachment* const attachment = current_attachment();
   if (attachment == nullptr || sys(SYS_gettid) != attachment->process_id) return;
   const std::lock_guard lock(attachment->host.mutex);
-  (attachment->host.evictor.*follow)();
+  attachment->host.evictor.follow_landlock();
 }
 
 }  // namespace
@@ -239,14 +239,11 @@ std::optional<long> handle_system_call(Attachment& attachment, SystemCall& call)
       [[fallthrough]];
     case SYS_prctl:
       if (static_cast<int>(arguments[0]) ==
-          (call.number == SYS_prctl ? PR_SET_SECCOMP : SECCOMP_SET_MODE_FILTER)) {
-        if (arguments[2] != 0 && (call.number == SYS_prctl || !filters_all_threads(arguments)))
-          have_evictor_follow(&Evictor::follow_filter);
+          (call.number == SYS_prctl ? PR_SET_SECCOMP : SECCOMP_SET_MODE_FILTER))
         prepare_for_programs_filter(reinterpret_cast<const sock_fprog*>(arguments[2]));
-      }
       return std::nullopt;
     case SYS_landlock_restrict_self:
-      have_evictor_follow(&Evictor::follow_landlock);
+      have_evictor_follow_landlock();
       return std::nullopt;
     case SYS_rt_sigaction:
       return handle_sigaction(attachment, call);

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import sys
 
 import pytest
 
@@ -18,6 +19,14 @@ def test_under_a_filter_a_process_has_its_aio_request_before_any_page_leaves(clu
     assert sweeper.stdout.readline() == "ready\n"
     with open(f"/proc/{sweeper.pid}/maps") as mappings:
         assert "[aio]" in mappings.read()
+
+
+@pytest.mark.known_bug("used-up-aio-limit-kills", shows="the child has none")
+def test_so_has_its_child(cluster):
+    script = "import os; os.wait() if os.fork() else print(open('/proc/self/maps').read())"
+    result = execute([*faking(KCMP, error=errno.EPERM), *cluster.prefix(attach="at-once"), sys.executable, "-c",
+                      script])
+    assert "[aio]" in result.stdout, "the child has none"
 
 
 def test_if_they_are_used_up_already_the_start_fails_with_that_cause(cluster):

@@ -11,7 +11,7 @@ import pytest
 
 from local_cluster import BUILD, MiB, execute
 from losses import give_up_unknown_donors
-from machines import LINUX_6_12, after, faking
+from machines import LINUX_6_12, faking
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
