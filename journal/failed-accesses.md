@@ -23,12 +23,13 @@ Each wrote past its `--commit-limit`, once. None went on.
 
 | Runtime | End |
 |---|---|
-| OpenJDK 11, 17 and 21; Go 1.19 with cgo | Ended by the comparison |
+| OpenJDK 11, 17 and 21 | Ended by the comparison |
+| Go 1.19 with cgo | Panics. Our first comparison killed it, even where it would have recovered. It now passes a call whose return address is the access |
 | .NET 10 | Aborts by itself |
 | Node 20 | Dies of the signal |
 | Julia 1.12 | Its handler is refused a write too, and the daemon kills it |
 
-**Cost.** A handler that turns the signal into an exception by changing the saved registers cannot be told from one that skips. So it ends the program too, as under Go's `SetPanicOnFault`.
+**Cost.** A handler that throws by any other change of the saved registers cannot be told from one that skips. So it ends the program too, as OpenJDK 21's does.
 A reader of a stopped process's lost page waits until that is continued.
 
 **What it does not see.**

@@ -55,10 +55,10 @@ bool is_of_far_access(const siginfo_t& info) {
 }
 
 // Not a copy, since every handler's frame would grow by it, on stacks that may be small.
-uint64_t digest_of_registers(const ucontext_t& context) {
+uint64_t digest_of_operands(const ucontext_t& context) {
   constexpr uint64_t kOdd = 0x9e3779b97f4a7c15;
   uint64_t digest = 0;
-  for (const greg_t value : std::span(context.uc_mcontext.gregs).first(REG_RIP + 1))
+  for (const greg_t value : std::span(context.uc_mcontext.gregs).first(REG_RSP))
     digest = (digest + value) * kOdd;
   return digest;
 }
@@ -70,11 +70,22 @@ SigbusGuard::SigbusGuard(int signal, const siginfo_t* info, const ucontext_t* co
   say_left_message();
   if (context == nullptr || info == nullptr || !is_of_far_access(*info)) return;
   context_ = context;
-  registers_ = digest_of_registers(*context);
+  operands_ = digest_of_operands(*context);
+  stack_ = context->uc_mcontext.gregs[REG_RSP];
+  instruction_ = context->uc_mcontext.gregs[REG_RIP];
+}
+
+// Go throws by making the thread call a function. Should that return, the access is tried again.
+bool SigbusGuard::leads_back_to_access() const {
+  const greg_t* const registers = context_->uc_mcontext.gregs;
+  if (digest_of_operands(*context_) != operands_) return false;
+  if (registers[REG_RSP] == stack_) return registers[REG_RIP] == instruction_;
+  return registers[REG_RSP] == stack_ - greg_t{sizeof instruction_} &&
+         *reinterpret_cast<const greg_t*>(registers[REG_RSP]) == instruction_;
 }
 
 SigbusGuard::~SigbusGuard() {
-  if (context_ == nullptr || digest_of_registers(*context_) == registers_) return;
+  if (context_ == nullptr || leads_back_to_access()) return;
   stop_program(
       {"an access to far memory has failed, as its page is lost or has no room on donors. The program's "
        "SIGBUS handler would go on without that access, so the program is ended"});

@@ -20,8 +20,12 @@ class SigbusGuard {
   SigbusGuard(const SigbusGuard&) = delete;
 
  private:
+  [[nodiscard]] bool leads_back_to_access() const;
+
   const ucontext_t* context_ = nullptr;  // Only for a far access.
-  uint64_t registers_ = 0;
+  uint64_t operands_ = 0;
+  greg_t stack_ = 0;
+  greg_t instruction_ = 0;
 };
 
 // These handlers make a guard by themselves.

@@ -102,3 +102,22 @@ def test_java_does_not_skip_a_refused_write(pair, tmp_path):
     result = pair.run(["java", "-Xmx32m", "-XX:+UseSerialGC", "-cp", tmp_path, "Filler"], check=False,
                       commit="touch", commit_limit="400M")
     assert_ended((result.returncode, result.stdout, result.stderr), signal.SIGKILL, NO_ROOM, SKIPPED)
+
+
+RECOVERER = """package main
+// #include <stdlib.h>
+import "C"
+import ("fmt"; "runtime/debug"; "unsafe")
+func main() {
+    debug.SetPanicOnFault(true)
+    block := C.malloc(1 << 30)
+    defer func() { C.free(block); fmt.Println(recover() != nil) }()
+    for at := 0; at < 1 << 30; at += 4 << 20 { *(*byte)(unsafe.Add(block, at)) = 1 }
+}
+"""
+
+
+def test_go_may_recover_from_one(cluster, tmp_path):
+    (tmp_path / "recoverer.go").write_text(RECOVERER)
+    execute(["env", f"GOCACHE={tmp_path}/cache", "go", "build", "recoverer.go"], cwd=tmp_path)
+    assert cluster.run([tmp_path / "recoverer"], commit="touch", commit_limit="200M").stdout == "true\n"
