@@ -11,6 +11,7 @@ class BesideAGuest(Rig):
     def up(self, donors):
         self._ips = make_network(donors)
         super().up(donors=donors, hosts=0, donor_mib=256)
+        self._stop_sampling()  # The guest is too slow for that.
 
     def await_health(self):
         wait_until(lambda: all("listens on" in self.logs()[donor] for donor in self.donors))
