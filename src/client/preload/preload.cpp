@@ -53,8 +53,8 @@ void make_heap_far(Attachment& attachment);
 // The caller's stack may be a coroutine's, or a signal's.
 void attach_now() {
   alignas(16) static std::array<std::byte, 128 << 10> stack;
-  const std::lock_guard lock(farfence_process_6.attaching);
-  farfence_process_6.attaching.stay_killable();
+  const std::lock_guard lock(farfence_process_7.attaching);
+  farfence_process_7.attaching.stay_killable();
   auto work = [] {
     if (!heap_is_far) make_heap_far(*own_attachment);  // A signal's handler may have come first.
   };
@@ -75,12 +75,25 @@ void attach_if_needed_for(const SystemCall& call) {
   is_overdue |= is_from_loader(call);
 }
 
+// Some Lisps work out the break's address from their executable's. libc would take the true break, which is
+// higher, for success. After zero it asks again where the break is.
+long refuse_low_break() {
+  static constinit std::atomic<bool> was_told = false;
+  if (!was_told.exchange(true))
+    complain(
+        {program_name, " wants its break beside its executable, which takes `farfence run --heap local`"});
+  return 0;
+}
+
 // Far memory lacks these features. A program asks once whether it has one, and counts on the answer. So each
 // fails as where Linux lacks it, even if it is tried on no memory, or on some that is not yet far.
 std::optional<long> refuse_missing_feature(const SystemCall& call) {
   const auto stands_for_far_memory = [&] {
     return call.arguments[1] == 0 || early_memory.holds(call.arguments[0]);
   };
+  if (call.number == SYS_brk && call.instruction != 0 && call.arguments[0] != 0 &&
+      call.arguments[0] < kWindowAddress)
+    return refuse_low_break();
   if (call.number == SYS_pkey_alloc) return -ENOSPC;
   if (call.number == kernel::kSysMseal && stands_for_far_memory()) return -ENOSYS;
   if (call.number == SYS_madvise && static_cast<int>(call.arguments[2]) == kernel::kMadvGuardInstall &&
@@ -160,7 +173,7 @@ void attach_patiently(Attachment& attachment) {
       give_up(Message({hidden->view(), " (does a sandbox hide it?)"}).view());
     if (attempt == kSilentAttempts) complain({failure->reason.view(), "; waiting for it"});
     sys(SYS_nanosleep, &kPatience, nullptr);
-    farfence_process_6.attaching.admit_unhandled_signals();
+    farfence_process_7.attaching.admit_unhandled_signals();
   }
 }
 
@@ -274,7 +287,7 @@ std::string_view find_variable(char** environment, std::string_view name) {
   MaybeFailure failure = divert_calls(*own_attachment, handle_preloaded_call, site_list);
   if (!failure) failure = replace_functions(misses_functions);
   if (failure) give_up(failure->reason.view());
-  farfence_process_6.attach_in_run = attach_when_asked;
+  farfence_process_7.attach_in_run = attach_when_asked;
   if (invitation->hello.spec.heap == channel::Heap::far) {
     start_heap(misses_functions);
   } else {

@@ -171,3 +171,16 @@ def test_a_library_that_starts_first_may_fork_and_make_a_thread(cluster, tmp_pat
         }""", "-shared", "-fPIC", "-Wl,-z,initfirst")
     script = f"LD_PRELOAD=$LD_PRELOAD:{first} grep Threads /proc/self/status"
     assert cluster.run(["sh", "-c", script]).stdout == "Threads:\t3\n"
+
+
+@pytest.mark.parametrize("attach", ["late", "at-once"])
+def test_a_break_beside_the_executable_is_refused_with_the_remedy(cluster, tmp_path, attach):
+    program = compile_c(tmp_path / "lisp", """
+        #include <unistd.h>
+        int main(void) {
+          void* before = sbrk(0);
+          return brk((void*)0x50000000) == 0 ? 0 : sbrk(0) == before ? 7 : 1;
+        }""", "-no-pie")
+    result = cluster.run([program], attach=attach, check=False)
+    assert result.returncode == 7 and "--heap local" in result.stderr
+    cluster.run([program], heap="local")
