@@ -9,6 +9,6 @@ The first socket stays open, so a slow listener's answers still arrive, and brin
 
 **Rejected,** on paper. Changing the shared socket's number for any class, with no sign of life. One dead donor would then keep costing the answers of all others. And with 40 donors and half the flows dead, no number suits them all.
 
-**Cost.** A descriptor for each port, and one for each detour. While a port has a detour, as it does when it keeps calling a dead donor, each empty receive takes a second system call.
+**Cost.** A descriptor for each port, and one for each detour. A host that is cut off wants a detour for every flow, so they are bounded, and flows then take turns. While a port has a detour, as it does when it keeps calling a dead donor, each empty receive takes a second system call.
 
 **Tests.** `test_reads_find_another_flow_to_donors_that_answer_heartbeats` and `test_a_repair_finds_another_flow_between_donors_that_do_not_hear_each_other` in `tests/faults/network/test_bad_paths.py`, and `src/net/flows_test.cpp`.

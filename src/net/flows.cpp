@@ -3,10 +3,22 @@
 #include <fcntl.h>
 #include <sys/epoll.h>
 
+#include <atomic>
+
 namespace farfence::net {
 namespace {
 
 constexpr Duration kBetweenReviews = 10s;  // Longer than the time between heartbeats.
+
+std::atomic<size_t> detours_in_process = 0;
+
+// A host that is cut off wants one for every flow of every port. The machine's port numbers and the daemon's
+// descriptors must not run out.
+bool detours_are_scarce() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  return detours_in_process >= std::min<rlim_t>(1024, files.rlim_cur / 8);
+}
 
 bool watch(const Fd& set, UdpSocket& socket) {
   epoll_event event{.events = EPOLLIN, .data = {.ptr = &socket}};
@@ -27,6 +39,7 @@ Flows::Flows(UdpSocket home) : home_(std::move(home)), waited_(fcntl(home_.fd(),
 
 Flows::~Flows() {
   for (Flow* flow : detoured_) *flow = {};
+  detours_in_process -= detoured_.size();
 }
 
 void Flows::on_request(Flow& flow, Ip to) {
@@ -35,8 +48,13 @@ void Flows::on_request(Flow& flow, Ip to) {
   if (flow.doubt.on_request()) take_detour(flow, to);
 }
 
-// If the machine is short of something, the flow stays at home until its next try.
+// If something is short, the flow stays at home until its next try. So flows take turns at scarce detours.
 void Flows::take_detour(Flow& flow, Ip to) {
+  if (detours_are_scarce()) {
+    flow.is_away = false;
+    if (flow.detour) flow.review_at = {};
+    return;
+  }
   auto socket = UdpSocket::bind({home_.address().ip, 0});
   if (!socket) return;
   socket->reach(to);
@@ -44,7 +62,10 @@ void Flows::take_detour(Flow& flow, Ip to) {
     const Fd set(epoll_create1(EPOLL_CLOEXEC));
     if (!watch(set, home_) || !wait_on(set.get())) return;
   }
-  if (!flow.detour) detoured_.push_back(&flow);
+  if (!flow.detour) {
+    detoured_.push_back(&flow);
+    ++detours_in_process;
+  }
   flow.is_away = watch(waited_, flow.detour.emplace(std::move(*socket)));
   flow.review_at = std::min(flow.review_at, clock_now() + kBetweenReviews);
 }
@@ -56,11 +77,12 @@ const UdpSocket* Flows::readable_detour() {
 }
 
 bool Flows::review(Flow& flow, Instant now) {
-  if (!std::exchange(flow.was_used, false)) flow.is_away = false;
+  if (!std::exchange(flow.was_used, false) || detours_are_scarce()) flow.is_away = false;
   flow.review_at = flow.is_away ? now + kBetweenReviews : kNever;
   if (flow.is_away) return true;
   flow.detour.reset();
   std::erase(detoured_, &flow);
+  --detours_in_process;
   if (detoured_.empty()) wait_on(home_.fd());
   return false;
 }

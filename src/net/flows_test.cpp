@@ -1,3 +1,5 @@
+#include <filesystem>
+#include <map>
 #include <thread>
 
 #include "net/test_cluster.h"
@@ -60,6 +62,41 @@ TEST_P(SilentListener, ThatWasOnlySlowIsHeardAndAskedAsBefore) {
 
 INSTANTIATE_TEST_SUITE_P(EveryClass, SilentListener,
                          testing::Values(Traffic::urgent, Traffic::bulk, Traffic::batch, Traffic::control));
+
+TEST(Detours, TakeAnEighthOfTheDescriptorsAtMostAndAllFlowsGetTheirTurn) {
+  EchoServer server;
+  std::array<TestCaller, 24> clients;
+  std::map<CallerId, Address> still_at_home;
+  for (TestCaller& client : clients) ASSERT_TRUE(client.call(server, make_message(8)));
+  for (const Heard& heard : server.heard) still_at_home[heard.caller] = heard.path.to;
+  server.echoes = false;
+  const auto count_descriptors = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+  };
+  const auto before = count_descriptors();
+  auto most = before;
+
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit few{128, usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &few), 0);
+  EXPECT_TRUE(eventually([&] {
+    std::this_thread::sleep_for(10ms);
+    for (TestCaller& client : clients) {
+      client.port->send(server.address(), Traffic::urgent, make_message(8), {});
+      client.collect();
+    }
+    most = std::max(most, count_descriptors());
+    server.serve();
+    for (const Heard& heard : std::exchange(server.heard, {})) {
+      if (still_at_home.contains(heard.caller) && still_at_home[heard.caller] != heard.path.to)
+        still_at_home.erase(heard.caller);
+    }
+    return still_at_home.empty();
+  }));
+  setrlimit(RLIMIT_NOFILE, &usual);
+  EXPECT_LE(most - before, 16);
+}
 
 }  // namespace
 }  // namespace farfence::net

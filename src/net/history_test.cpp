@@ -79,6 +79,16 @@ TEST(History, LossesRepeatsAndReorderingAccuseNobody) {
   }
 }
 
+TEST(History, AListenerThatIsItselfSetBackAccusesNobody) {
+  OwnHistory own(1);
+  std::vector<Step> steps(1);  // From before the first.
+  for (uint64_t sent = 0; sent < 3 * kRememberedSteps; ++sent) {
+    steps.push_back(own.next_step());
+    ASSERT_FALSE(own.excludes(steps.front()));
+  }
+  for (const Step& step : steps) ASSERT_FALSE(own.excludes(step));
+}
+
 TEST(History, ARestartedListenerSidesWithTheRunThatIsAhead) {
   HeardHistory heard;
   EXPECT_TRUE(heard.admit({.number = 100, .answers = 99}));

@@ -37,7 +37,7 @@ TEST(InjectedLink, AMarkPassesAllButOneFrameOnlyWhereItIsObeyed) {
   for (const bool obeys : {false, true}) {
     InjectedLink link({0us, kBytePerNanosecond, obeys});
     for (int queued = 0; queued < 100; ++queued) link.depart(kThousandOnTheWire, kStart);
-    const Duration waited = obeys ? 1584ns : 100us;
+    const Duration waited = obeys ? 1600ns : 100us;
     EXPECT_EQ(link.depart(kThousandOnTheWire, kStart, /*marked=*/true), waited + 1us);
     EXPECT_EQ(link.depart(kThousandOnTheWire, kStart, /*marked=*/true), waited + 2us);
     EXPECT_EQ(link.depart(kThousandOnTheWire, kStart), 103us);

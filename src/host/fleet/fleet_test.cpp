@@ -80,7 +80,8 @@ class FleetTest : public testing::Test, Sender {
                                 .draining = donor.draining ? 1U : 0U,
                                 .busy = donor.busy ? 1U : 0U,
                                 .callers_rescues = rescues,
-                                .clock = now_});
+                                .clock = now_,
+                                .uptime = now_.time_since_epoch()});
     }
     for (wire::GrantItem item : reader.take<wire::GrantItem>(is_grant ? request.count : 0)) {
       if (item.copy == donor.taken_name) item.status = wire::Status::no_such_copy;

@@ -45,9 +45,9 @@ def lossy(rig, donor):
 
 
 def host_ports(rig):
-    """In the order of their opening. The first sends heartbeats and trials."""
+    """Those that it calls from, in the order of their opening. The first sends heartbeats and trials."""
     sockets = re.findall(rf":(\d+) .*pid={rig.pid('host0')},fd=(\d+)", execute(["ss", "-Huanp"]).stdout)
-    return [port for port, _ in sorted(sockets, key=lambda socket: int(socket[1]))]
+    return [port for port, _ in sorted(sockets, key=lambda socket: int(socket[1])) if port != "7400"]
 
 
 def bad_flows(rig, donor):
