@@ -7,6 +7,7 @@ import pytest
 
 import store
 from local_cluster import MiB, wait_until
+from losses import give_up_unknown_donors
 from record import PATIENCE
 from runs import ask, next_line
 from donors.test_ailing import copies_on, slowed
@@ -57,6 +58,7 @@ def test_a_page_whose_last_copy_is_forged_is_lost(make_rig, successor):
         await_down(rig, "donor1")
         wait_until(lambda: rig.cli("forget", "--force", "donor1", check=False).returncode == 0, PATIENCE)
     print("check", file=program.stdin, flush=True)
+    give_up_unknown_donors(rig)
     assert program.wait(PATIENCE) == -signal.SIGBUS
     rig.await_problem("PAGES_LOST")
 
