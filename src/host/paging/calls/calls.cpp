@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kRest = 50us;
 // A new daemon's audits of a small process take less.
 constexpr Duration kPatienceOfTry = 50ms;
+// After that, a signal handler has jumped out of the fork.
+constexpr Duration kLongestBetweenLooks = 5s;
 
 bool takes_room(Kind kind) {
   return kind == Kind::commit || kind == Kind::fork_look || kind == Kind::fork_look_again ||
@@ -50,7 +52,6 @@ void Calls::accept() {
 }
 
 Instant Calls::step(Outgoing& outgoing, Instant now) {
-  constexpr Duration kLongestBetweenLooks = 5s;  // After that, a signal handler has jumped out of the fork.
   if (now - looked_at_ > kLongestBetweenLooks) fork_waits_since_ = kNever;
   if (!call_) return kNever;
   if (resting_until_ == kNever) resting_until_ = now + kRest;
@@ -325,7 +326,7 @@ bool Calls::is_worth_tidying() const {
 // Forks that overlap share one wait, and its verdict.
 Refusal Calls::look_before_fork(Call& call, Instant now) {
   if (!repair_wait_ || (call.kind == Kind::fork_look && fork_waits_since_ == kNever))
-    repair_wait_.emplace(context_.map, repair_, now);
+    repair_wait_.emplace(context_.map, repair_, Standstill(), now);
   const Verdict verdict = repair_wait_->step(now);
   looked_at_ = now;
   fork_waits_since_ = verdict ? kNever : std::min(fork_waits_since_, now);
@@ -354,8 +355,9 @@ Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
       return refuse(call, Refusal::limit, allowed.error());
     auto child = context_.surroundings.expect_child();
     if (!child) return refuse(call, Refusal::host, child.error());
+    const bool follows_a_look = repair_wait_ && now - looked_at_ <= kLongestBetweenLooks;
     snapshot_.emplace(context_, loader_, outbox_, eviction_, repair_, relatives_, std::move(*child),
-                      charge_.claim(), now);
+                      charge_.claim(), follows_a_look ? repair_wait_->standstill() : Standstill(), now);
   }
   call.value = snapshot_->ticket();
   Verdict verdict = snapshot_->step(outgoing, budget_, now);

@@ -27,12 +27,26 @@ bool RepairWait::hasten_repair() {
     return std::ranges::subrange(unsafe_.begin(),
                                  unsafe_.begin() + std::min(unsafe_.size(), kHastenedAtOnce));
   };
+  if (std::ranges::any_of(hastened(), [&](Extent extent) { return was_repaired(extent); })) standstill_.end();
   const auto done = std::ranges::remove_if(hastened(), safe);
-  if (!done.empty()) standstill_.end();
   unsafe_.erase(done.begin(), done.end());
   if (unsafe_.empty()) std::ranges::remove_copy_if(map_.open_extents(), std::back_inserter(unsafe_), safe);
-  for (const Extent extent : hastened()) map_.note_waiter(extent, ExtentMap::Waiter::read);
+  were_complete_.clear();
+  for (const Extent extent : hastened()) {
+    map_.note_waiter(extent, ExtentMap::Waiter::read);
+    for (const Copy& copy : map_.copies(extent)) {
+      if (copy.complete) were_complete_.push_back(copy.id());
+    }
+  }
   return unsafe_.empty();
+}
+
+// A donor's mere return makes an extent whole too, but does not show that it takes pages.
+bool RepairWait::was_repaired(Extent extent) const {
+  const auto is_new = [&](const Copy& copy) {
+    return copy.complete && std::ranges::count(were_complete_, copy.id()) == 0;
+  };
+  return map_.whole(extent) && std::ranges::any_of(map_.copies(extent), is_new);
 }
 
 // Whether repair has long found no donor that can reach an extent's source.

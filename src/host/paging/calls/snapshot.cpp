@@ -43,7 +43,8 @@ void Inheritance::fill(channel::Channel& channel) const {
 }
 
 Snapshot::Snapshot(Context& context, Loader& loader, const Outbox& outbox, Eviction& eviction,
-                   const Repair& repair, Relatives& relatives, ChildRecord child, Claim claim, Instant now)
+                   const Repair& repair, Relatives& relatives, ChildRecord child, Claim claim,
+                   Standstill so_far, Instant now)
     : context_(context),
       loader_(loader),
       outbox_(outbox),
@@ -52,7 +53,7 @@ Snapshot::Snapshot(Context& context, Loader& loader, const Outbox& outbox, Evict
       child_(std::move(child)),
       claim_(context.fleet.room, context.run.room, claim, context.map.count_with_room(),
              context.map.wanted()),
-      repair_wait_(context.map, repair, now) {
+      repair_wait_(context.map, repair, so_far, now) {
   stage_ = ForkStage::repairing;
   child_.replicas->record.key = context.replicas.record.key;
   child_.replicas->record.ticket = context.replicas.record.ticket;

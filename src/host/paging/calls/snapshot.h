@@ -41,7 +41,7 @@ struct Inheritance {
 class Snapshot {
  public:
   Snapshot(Context& context, Loader& loader, const Outbox& outbox, Eviction& eviction, const Repair& repair,
-           Relatives& relatives, ChildRecord child, Claim claim, Instant now);
+           Relatives& relatives, ChildRecord child, Claim claim, Standstill so_far, Instant now);
   Snapshot(const Snapshot&) = delete;
   ~Snapshot();
 
