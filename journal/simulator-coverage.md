@@ -55,6 +55,10 @@ After true loss the run forgets the dead donor, as an operator would. A lack of 
 
 A host's copies are those in its slots, and its spares. A spare of a daemon that has died counts until the extent is next safe, since the new daemon has to find it.
 
+## Echoes
+
+Add 400,000,000 to a seed of any kind, and donors repeat their last answer for a page before each new one. The host then gets old pages that open, while it waits for their successors.
+
 ## Sieges
 
 Seeds from 1,000,000,000 on have up to seven donors, and faults that last for minutes, pile up and heal one by one. Each takes about 0.35 s.

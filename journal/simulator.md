@@ -97,7 +97,8 @@ Five more concern `--commit touch`, with 300 seeds, and three copies, with 200.
 | A host that has two copies gives up a third that it cannot reach | 36 |
 
 Removing only the host's version check was caught by none of the 500. Donors refuse to send an old version, so it
-takes a stale reply that arrives during a later read of the same page.
+takes a stale reply that arrives during a later read of the same page. On later code 3 of the 500 met one by luck.
+So donors now *echo* in 60 further seeds, and 44 of those catch it. The other seeds run as before.
 
 ## Fuzzers
 

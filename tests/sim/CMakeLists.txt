@@ -11,6 +11,7 @@ add_executable(simulator main.cpp)
 target_link_libraries(simulator PRIVATE farfence_sim absl::strings)
 set_target_properties(simulator PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
 add_test(NAME simulator COMMAND simulator 1 $<IF:$<BOOL:${FARFENCE_FUZZ}>,100,500>)  # Sanitized, a seed takes 7 times as long.
+add_test(NAME simulator.echoes COMMAND simulator 400000001 $<IF:$<BOOL:${FARFENCE_FUZZ}>,10,60>)
 add_test(NAME simulator.sieges COMMAND simulator 1000000001 $<IF:$<BOOL:${FARFENCE_FUZZ}>,5,40>)
 add_test(NAME simulator.forgers COMMAND simulator 2000000001 $<IF:$<BOOL:${FARFENCE_FUZZ}>,10,80>)
 add_test(NAME simulator.three COMMAND simulator 3000000001 $<IF:$<BOOL:${FARFENCE_FUZZ}>,30,200>)
@@ -27,7 +28,7 @@ add_test(NAME simulator.brim COMMAND simulator 12500000001 $<IF:$<BOOL:${FARFENC
 add_test(NAME simulator.three.full COMMAND simulator 3000031315 1)
 add_test(NAME simulator.reserved.three COMMAND simulator 6000000540 1)
 add_test(NAME simulator.forks.refused COMMAND simulator 6500000105 1)
-set_tests_properties(simulator simulator.sieges simulator.forgers simulator.touch
+set_tests_properties(simulator simulator.echoes simulator.sieges simulator.forgers simulator.touch
   simulator.reserved simulator.reserved.touch simulator.forks simulator.forks.touch simulator.brim
   simulator.three simulator.three.sieges simulator.three.forgers simulator.three.full
   simulator.reserved.three simulator.forks.refused PROPERTIES LABELS unit)

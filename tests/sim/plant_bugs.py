@@ -10,7 +10,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 # The first of each kind, and as many as CTest runs.
-SEEDS = {1: 500, 500_000_001: 300, 1_000_000_001: 40, 3_000_000_001: 200}
+SEEDS = {1: 500, 400_000_001: 60, 500_000_001: 300, 1_000_000_001: 40, 3_000_000_001: 200}
 
 
 @dataclass(frozen=True)
@@ -22,6 +22,7 @@ class Edit:
 
 OUTBOX = "src/host/paging/evicting/outbox.cpp"
 DROPS = "src/host/paging/calls/drops.cpp"
+LOADER = "src/host/paging/fetching/loader.cpp"
 BUGS = {
     "free a frame after one acknowledgement": [
         Edit(OUTBOX, "if (missing.empty()) {", "if (missing.size() < targets.size()) { missing.clear();"),
@@ -29,14 +30,9 @@ BUGS = {
     "the donor accepts an old version": [
         Edit("src/donor/store/body.cpp", "held; label.version >= version)", "held; label.version == version)"),
     ],
-    # Donors also refuse to send one, so that guard goes too.
     "the host accepts an old version": [
-        Edit(
-            "src/host/paging/fetching/loader.cpp",
-            "item.version == context_.table.version(item.tag))",
-            "(context_.table.set_version(item.tag, item.version), true))",
-        ),
-        Edit("src/host/paging/fetching/reads.cpp", ".version =", ".version = true ? 1 :"),
+        Edit(LOADER, " && item.version == context_.table.version(item.tag))", ")"),
+        Edit(LOADER, "context_.table.version(page) == version;", "true;"),
     ],
     "count an acknowledgement from a replaced replica": [
         Edit(

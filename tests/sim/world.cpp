@@ -11,6 +11,7 @@ World::World(uint64_t seed, Tally& tally)
       reserves_room(seed >= kFirstReservation && seed < kFirstFamily),
       is_tight(reserves_room || stage.dice.chance(seed % kFirstSiege >= kFirstTouch ? 0.5 : 0.25)) {
   stage.commits_on_touch = seed % kFirstSiege >= kFirstTouch;
+  stage.donors_echo = seed % kFirstTouch >= kFirstEcho;
   promises.room_is_scarce = is_tight || is_besieged;
   stage.network.conditions.latency = stage.dice.chance(0.8) ? 5us : stage.draw(20us, 3ms);
   if (seed >= kFirstFamily) {

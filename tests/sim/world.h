@@ -11,6 +11,8 @@ inline constexpr uint64_t kFirstForgery = 2'000'000'000;  // From here on, a don
 inline constexpr uint64_t kFirstWithThree = 3'000'000'000;
 // In the later half of each kind, most runs commit on touch.
 inline constexpr uint64_t kFirstTouch = 500'000'000;
+// In the last fifth of each half, donors send old pages too.
+inline constexpr uint64_t kFirstEcho = 400'000'000;
 // From here on a service reserves room, on donors that its neighbours would fill.
 inline constexpr uint64_t kFirstReservation = 2 * kFirstWithThree;
 // From here on there is one run. It forks often, on fifteen small donors and in one group.

@@ -40,6 +40,7 @@ struct Stage {
   bool has_room_for_all = false;  // That the programs will ask for.
   bool has_third_copies = false;
   bool commits_on_touch = false;  // Most runs do.
+  bool donors_echo = false;       // Before each answer to a read, they repeat the last one for that page.
   Dice dice;
   Tally& tally;
   Schedule schedule;

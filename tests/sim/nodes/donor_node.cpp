@@ -111,7 +111,20 @@ Instant DonorNode::keep() {
 }
 
 void DonorNode::reply(const net::ReturnPath& path, Bytes head, Bytes payload) {
+  if (stage_.donors_echo) echo_last_answer(path, head, payload);
   stage_.network.reply(plan_.id, path, head, payload);
+}
+
+// Its pages are genuine, so only their versions give them away.
+void DonorNode::echo_last_answer(const net::ReturnPath& path, Bytes head, Bytes payload) {
+  wire::Reader reader(head);
+  if (reader.take<wire::Header>()->kind != wire::Kind::read) return;
+  const auto* page = reader.take<wire::PageItem>();
+  if (page == nullptr || page->status != wire::Status::ok) return;
+  Message& last = last_answers_[{path.session, page->copy, page->offset}];
+  if (!last.empty()) stage_.network.reply(plan_.id, path, last, {});
+  last.assign(head.begin(), head.end());
+  last.insert(last.end(), payload.begin(), payload.end());
 }
 
 void DonorNode::wipe() {

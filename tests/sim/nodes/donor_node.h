@@ -85,6 +85,7 @@ class DonorNode final : private donor::Responder {
   template <typename Test>
   Records find_records(NodeId host, Test test) const;
   void reply(const net::ReturnPath& path, Bytes head, Bytes payload) override;
+  void echo_last_answer(const net::ReturnPath& path, Bytes head, Bytes payload);
 
   Stage& stage_;
   const Plan plan_;
@@ -97,6 +98,8 @@ class DonorNode final : private donor::Responder {
   std::shared_ptr<Members> members_ = std::make_shared<Members>();  // On its disk.
   Hindrance hindrance_ = Hindrance::none;
   Instant link_free_at_{};
+  std::map<std::tuple<uint64_t, wire::CopyId, uint16_t>, Message>
+      last_answers_;  // By session and first page.
   std::unique_ptr<Running> running_;
 };
 
