@@ -8,6 +8,8 @@ import socket
 import struct
 import subprocess
 
+import pytest
+
 from hosts.test_reboots import command_to_free_boots
 from local_cluster import FARFENCE, MiB, execute, farfence, flags, wait_until
 from record import Recorder
@@ -38,6 +40,7 @@ def test_stores_and_logs_hold_no_page_or_key_in_the_clear(rig):
     assert not any(form in log.encode() for log in rig.logs().values() for form in (key, key.hex().encode()))
 
 
+@pytest.mark.at_once
 def test_the_operator_bounds_what_a_user_may_reserve(make_rig):
     rig = make_rig(user_reserve_limit="16M")
     first = rig.spawn([*as_nobody(rig, reserve="12M"), "sh", "-c", "echo; read line"], **NOBODY)
@@ -70,6 +73,7 @@ def test_the_operator_bounds_what_a_user_may_commit_over_all_runs(make_rig):
     wait_until(lambda: is_granted(as_nobody(rig), **NOBODY))
 
 
+@pytest.mark.at_once
 def test_a_user_cannot_keep_a_service_from_its_standing_reservation(make_rig):
     rig = make_rig(reservations=["graph=32M", "own=8M@nobody"], user_reserve_limit="1M")
     refused = execute([*as_nobody(rig, name="graph"), "true"], check=False, **NOBODY)
@@ -80,6 +84,7 @@ def test_a_user_cannot_keep_a_service_from_its_standing_reservation(make_rig):
     assert {each["name"]: each["reserved_bytes"] for each in rig.partitions()} == {"graph": 32 * MiB, "own": 8 * MiB}
 
 
+@pytest.mark.at_once
 def test_a_pause_of_the_daemon_breaks_off_no_handshake(rig):
     with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as caller:
         caller.connect(str(rig.socket()))
@@ -100,6 +105,7 @@ def silent_callers(rig):
         yield
 
 
+@pytest.mark.at_once
 def test_a_program_waits_its_turn_behind_a_burst_of_its_users(rig):
     with silent_callers(rig):
         late = rig.start(["true"], name="late")
@@ -108,6 +114,7 @@ def test_a_program_waits_its_turn_behind_a_burst_of_its_users(rig):
     assert late.wait(timeout=30) == 0
 
 
+@pytest.mark.at_once
 def test_one_users_silent_callers_leave_the_daemon_descriptors_for_another(rig):
     resource.prlimit(rig.pid("host0"), resource.RLIMIT_NOFILE, (512, 512))
     with silent_callers(rig):

@@ -86,6 +86,7 @@ def test_a_restart_waits_for_no_program_and_frees_none_of_its_pages(rig):
     rig.verify()
 
 
+@pytest.mark.at_once
 def test_at_a_shutdown_the_daemon_outlasts_its_programs(rig):
     program = rig.start([sys.executable, "-c", SAVER], limit="8M", name="saver")
     assert next_line(program) == "ready"

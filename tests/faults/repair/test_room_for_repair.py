@@ -183,6 +183,7 @@ for line in sys.stdin:
 """
 
 
+@pytest.mark.at_once
 def test_safe_copies_make_way_when_the_only_room_is_in_the_survivors_rack(make_rig):
     rig = make_rig(donors=6, donor_mib=64, domains="abcabc")
     program = rig.start([sys.executable, "-c", FILLER], limit="8M", **{"class": "latency"})
@@ -285,6 +286,7 @@ def test_a_paused_host_finds_its_room_for_repair_untaken(make_rig, loss):
 
 
 @pytest.mark.parametrize("when", ["to the same stores", "before the other has told its count", "after a reboot"])
+@pytest.mark.at_once
 def test_a_forgotten_host_that_returns_leaves_the_others_their_room_for_repair(make_rig, when):
     rig = make_rig(donors=3, hosts=2, donor_mib=96)
     assert next_line(rig.start([sys.executable, "-c", HOARDER])) == "refused"
@@ -314,6 +316,7 @@ def test_a_forgotten_host_that_returns_leaves_the_others_their_room_for_repair(m
     await_repair(rig, "host1")
 
 
+@pytest.mark.at_once
 def test_no_room_is_kept_for_a_host_that_stopped_just_after_its_job(make_rig):
     rig = make_rig(donors=3, hosts=2, donor_mib=96)
     before = measure_room(rig, "before", host=1)

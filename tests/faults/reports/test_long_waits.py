@@ -103,6 +103,7 @@ def test_status_is_not_ok_while_a_call_waits(rig):
     assert caller.wait() == 0
 
 
+@pytest.mark.at_once
 def test_status_is_not_ok_while_a_fork_waits_for_its_child(rig):
     parent = start_paused(rig, "os.fork() and os.wait()")
     with frozen(rig.pid("host0"), "tender"):
@@ -112,6 +113,7 @@ def test_status_is_not_ok_while_a_fork_waits_for_its_child(rig):
     await_calm(rig)
 
 
+@pytest.mark.at_once
 def test_status_is_not_ok_while_the_door_takes_nobody_in(rig):
     with frozen(rig.pid("host0"), "door"):
         program = rig.start(["true"])
@@ -120,6 +122,7 @@ def test_status_is_not_ok_while_the_door_takes_nobody_in(rig):
     await_calm(rig)
 
 
+@pytest.mark.at_once
 def test_status_is_not_ok_while_a_program_waits_for_its_reservation(make_rig):
     """Its neighbour's changed pages must leave first, over a slow link."""
     rig = make_rig(link="100Mbit", cache="64M")
@@ -177,6 +180,7 @@ def test_status_is_not_ok_while_one_fault_recurs_and_a_restart_does_not_hide_how
                                for partition in rig.partitions()))
 
 
+@pytest.mark.at_once
 def test_a_thread_that_faults_on_one_page_time_and_again_waits_for_nothing(rig):
     program = ("import mmap; page = mmap.mmap(-1, 4096, flags=mmap.MAP_PRIVATE); print(flush=True)\n"
                "while True: page[0] = 1; page.madvise(mmap.MADV_DONTNEED)")

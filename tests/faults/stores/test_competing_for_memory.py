@@ -168,6 +168,7 @@ def test_room_that_other_files_have_does_not_count_for_repair(mount_tmpfs, make_
 
 
 @pytest.mark.parametrize("rival", ["another donor", "a later file"])
+@pytest.mark.at_once
 def test_the_room_for_repair_is_safe_from(mount_tmpfs, make_rig, rival):  # noqa: F811
     rig = make_rig(donors=3, donor_mib=32)  # If one got nothing, nothing would be granted, or need repair.
     mounts = [mount_tmpfs(140)] * 3 if rival == "another donor" else [crowded(mount_tmpfs(140), 64) for _ in rig.donors]
@@ -194,6 +195,7 @@ def test_a_donor_whose_tmpfs_is_nearly_full_costs_no_more_room_than_a_dead_one(m
     assert beside_a_full_one >= rig.node("host0")["committed_bytes"], "less than beside a dead one"
 
 
+@pytest.mark.at_once
 def test_a_donor_that_got_no_memory_does_not_pass_for_one_that_was_never_there(mount_tmpfs, make_rig):  # noqa: F811
     rig = make_rig(donors=3, donor_mib=64)
     move_stores(rig, [mount_tmpfs(70), mount_tmpfs(70), mount_tmpfs(2)])

@@ -38,6 +38,7 @@ def test_no_file_takes_the_place_of_a_closed_log(pair):
     assert [os.path.realpath(f"/proc/{donor.pid}/fd/{number}") for number in range(3)] == ["/dev/null"] * 3
 
 
+@pytest.mark.at_once
 def test_a_program_finds_closed_what_was_closed(pair):
     script = "test ! -e /proc/self/fd/0 && test ! -e /proc/self/fd/1"
     execute(["sh", "-c", 'exec "$@" <&- >&-', "sh", *pair.prefix(), "sh", "-c", script])

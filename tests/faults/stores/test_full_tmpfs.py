@@ -77,6 +77,7 @@ def test_writes_to_a_donor_without_memory_go_elsewhere_or_status_says_that_they_
     rig.verify()
 
 
+@pytest.mark.at_once
 def test_a_host_without_room_for_its_state_refuses_what_is_new_and_serves_the_rest(rig, tmpfs):
     move_to(rig, "host0", tmpfs, 32, "state_dir")
     rig.load()
