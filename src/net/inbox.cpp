@@ -31,9 +31,9 @@ std::optional<Delivery> Inbox::receive(Gate& gate) {
 // Asking the kernel for times of arrival slows a service's miss, and a thread that polls knows them anyway.
 void Inbox::read_socket() {
   const Instant now = clock_now();
-  const bool knows_arrival = socket_.traffic() == Traffic::urgent && now - found_empty_at_ < kJustNow;
+  const bool knows_arrival = socket_->traffic() == Traffic::urgent && now - found_empty_at_ < kJustNow;
   if (knows_arrival) arrived_ = found_empty_at_;
-  unread_ = socket_.receive(*received_, from_, knows_arrival ? nullptr : &arrived_);
+  unread_ = socket_->receive(*received_, from_, knows_arrival ? nullptr : &arrived_);
   if (unread_.empty()) found_empty_at_ = now;
 }
 
@@ -41,7 +41,7 @@ std::optional<Delivery> Inbox::examine(const Piece& piece, Gate& gate) {
   if (!gate.screen(piece, from_)) return std::nullopt;
   Bytes message = piece.bytes;
   if (!piece.is_whole()) {
-    if (!reassembly_.add(piece, assembled_)) return std::nullopt;
+    if (!reassembly_.add(piece, arrived_, assembled_)) return std::nullopt;
     message = {assembled_->data(), piece.envelope.message_bytes};
   }
   std::optional<Delivery> delivery = gate.admit(piece, message, from_);
