@@ -53,8 +53,12 @@ def test_a_launcher_starts_what_it_can_natively(cluster, launcher, tmp_path):
 
 
 def test_sort_stays_small_for_the_buffer_with_which_it_reads_a_pipe(cluster):
-    command = ["sh", "-c", "echo | sort - /proc/self/status | grep -e Seccomp: -e Threads"]
-    assert cluster.run(command).stdout == execute(command).stdout
+    def status_under(prefix):
+        sort = cluster.spawn([*prefix, "sort"])
+        print("x" * 2**17, file=sort.stdin, flush=True)  # More than the pipe holds, so it has begun to read.
+        return execute(["grep", "-E", "^(Name|Seccomp|Threads):", f"/proc/{sort.pid}/status"]).stdout
+
+    assert status_under(cluster.prefix()) == status_under([])
 
 
 def test_a_program_with_inline_calls_is_guarded_from_its_start(cluster, tmp_path):
