@@ -29,30 +29,44 @@ bool maps_what_could_be_far(const SystemCall& call) {
          can_be_far(static_cast<int>(call.arguments[2]), static_cast<int>(call.arguments[3]));
 }
 
+// It is for the evictor to run, since the program's own filter may forbid these calls.
+struct HolderTest {
+  void operator()() {
+    held = may_be_held(address, bytes,
+                       [&] { return are_readable({reinterpret_cast<const uint8_t*>(address), bytes}); });
+    raw_system_call(SYS_mbind, {address, bytes, MPOL_DEFAULT});  // In place of the test's policy.
+  }
+
+  uintptr_t address;
+  size_t bytes;
+  bool held = true;
+};
+
 // A copy would miss what the kernel writes to such a page later. Most are held only for a moment.
-bool stays_held(uintptr_t address, size_t bytes) {
+bool stays_held(Evictor& evictor, uintptr_t address, size_t bytes) {
   constexpr int kTries = 20;
   constexpr timespec kPause{.tv_sec = 0, .tv_nsec = 1'000'000};
-  const auto read = [&] { return are_readable({reinterpret_cast<const uint8_t*>(address), bytes}); };
-  int tries = 0;
-  while (may_be_held(address, bytes, read) && ++tries < kTries) sys(SYS_nanosleep, &kPause, nullptr);
-  raw_system_call(SYS_mbind, {address, bytes, MPOL_DEFAULT});  // In place of the test's policy.
-  return tries == kTries;
+  for (int tries = 0; tries < kTries; ++tries) {
+    if (!evictor.have_done(HolderTest{address, bytes}).held) return false;
+    sys(SYS_nanosleep, &kPause, nullptr);
+  }
+  return true;
 }
 
 // The kernel first takes the pages to an address that nobody knows, so no write can come after the copy.
-long grow_into_far_memory(MemoryCalls& calls, uintptr_t address, size_t bytes, size_t new_bytes) {
+long grow_into_far_memory(Attachment& attachment, uintptr_t address, size_t bytes, size_t new_bytes) {
+  MemoryCalls& calls = attachment.calls;
   const auto move = [&](uintptr_t from, long to) {
     return to < 0 ? to : calls.mremap(from, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, to);
   };
-  if (stays_held(address, bytes)) return -EBUSY;
+  if (stays_held(attachment.host.evictor, address, bytes)) return -EBUSY;
   const long grown = calls.mmap(0, new_bytes, kReadWrite, kAnonymous, -1, 0);
   if (grown < 0) return grown;
   const long aside = calls.mmap(0, bytes, PROT_NONE, kAnonymous, -1, 0);
   const long taken = move(address, aside);
   if (taken < 0) {
     calls.munmap(grown, new_bytes);
-  } else if (!stays_held(aside, bytes)) {
+  } else if (!stays_held(attachment.host.evictor, aside, bytes)) {
     std::memcpy(reinterpret_cast<void*>(grown), reinterpret_cast<void*>(aside), bytes);
   } else if (const long result = move(aside, grown); result < 0) {  // Another thread has just begun a read.
     stop_program({"cannot finish moving a mapping: ", cause_of(result)});
@@ -130,7 +144,7 @@ std::optional<long> EarlyMemory::follow(Attachment& attachment, const SystemCall
     return std::nullopt;
   }
   if (attachment.is_own_process()) attachment.host.mutex.stay_killable();
-  const long grown = grow_into_far_memory(attachment.calls, address, in_whole_pages(bytes), new_bytes);
+  const long grown = grow_into_far_memory(attachment, address, in_whole_pages(bytes), new_bytes);
   if (grown >= 0) forget({address, bytes});
   return grown;
 }

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <linux/capability.h>
 #include <sys/prctl.h>
+#include <sys/utsname.h>
 
 #include <charconv>
 
@@ -111,6 +112,16 @@ Prospect examine_at(int directory, const char* path) {
 // Under no_new_privs, some kernels give a new program its real ids, which may be the greater.
 bool may_exec_reset_ids() { return sys(SYS_prctl, PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0) != 0; }
 
+// Linux 6.18 keeps the effective ids. No process can try that without an exec.
+bool may_this_kernel_reset_ids() {
+  utsname system{};
+  sys(SYS_uname, &system);
+  std::pair<int, int> version;
+  const char* end = std::end(system.release);
+  std::from_chars(std::from_chars(system.release, end, version.first).ptr + 1, end, version.second);
+  return version < std::pair(6, 18);
+}
+
 // It errs towards yes.
 bool may_take_other_ids() {
   __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
@@ -192,8 +203,9 @@ long handle_exec(const SystemCall& call) {
       return refuse(
           prospect.reason.append({". To run it anyway takes the legacy address layout, but ", problem}));
     // Its own exec will not be seen, so the step before that is refused.
-    if (const auto failure =
-            may_exec_reset_ids() && may_take_other_ids() ? keep_static_programs_ids_equal() : std::nullopt)
+    if (const auto failure = may_exec_reset_ids() && may_take_other_ids() && may_this_kernel_reset_ids()
+                                 ? keep_static_programs_ids_equal()
+                                 : std::nullopt)
       return refuse(
           prospect.reason.append({". Its ids must be guarded, but farfence ", failure->reason.view()}));
   }

@@ -97,6 +97,16 @@ TEST_F(Small, AMappingThatGrowsLaterBecomesFar) {
   expect_far(grown);
 }
 
+TEST_F(Small, SoItDoesUnderAFilterThatKillsForMbind) {
+  const Bytes early = map(kMiB);
+  auto rules = std::to_array<sock_filter>(
+      {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_mbind, 0, 1),
+       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)});
+  const sock_fprog filter{rules.size(), rules.data()};
+  must(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter));
+  expect_far(bytes_at(mremap(early.data(), kMiB, kLarge, MREMAP_MAYMOVE), kLarge));
+}
+
 TEST_F(Small, SoDoesWhatIsLeftOfOne) {
   const Bytes early = map(3 * kMiB);
   ASSERT_EQ(mremap(early.data(), 3 * kMiB, 2 * kMiB, 0), early.data());

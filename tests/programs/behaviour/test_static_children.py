@@ -212,9 +212,21 @@ def test_a_layout_that_the_user_chose_stays(cluster):
 @pytest.mark.parametrize("change, contained, result", [
     ("seteuid(4100)", True, "refused"), ("setegid(4100)", True, "refused"), ("setreuid(-1, 4100)", True, "refused"),
     ("setregid(0, 4100)", True, "refused"), ("seteuid(4100)", False, "done"),
-    ("seteuid(0) || setresgid(4100, 4100, 4100) || setuid(4100)", True, "done")])
+    ("seteuid(0) || setresgid(4100, 4100, 4100) || setuid(4100)", True, "done"),
+    pytest.param("setuid(4100) || seteuid(4100)", True, "done",
+                 marks=pytest.mark.known_bug("static-child-is-root-again", shows="'refused' == 'done'"))])
 def test_one_cannot_lower_an_id_that_exec_might_raise_again(cluster, tmp_path, change, contained, result):
     """Without CAP_SYS_ADMIN the filter takes no_new_privs, under which Linux 6.12 does that."""
     program = static_program(tmp_path, f'return {change} ? !write(1, "refused", 7) : !write(1, "done", 4);')
     container = ["setpriv", "--bounding-set=-sys_admin"] if contained else []
-    assert execute([*container, *cluster.prefix(), "env", program]).stdout == result
+    assert execute(["setarch", "--uname-2.6", *container, *cluster.prefix(), "env", program]).stdout == result
+
+
+@pytest.mark.parametrize("kernel", [pytest.param(name, marks=pytest.mark.guest(name)) for name in ("6.12", "6.18")])
+def test_its_child_is_never_root_again(make_cluster, tmp_path, kernel):
+    program = static_program(tmp_path, """
+        if (argc > 1) return geteuid() == 4100 ? 7 : 1;
+        return seteuid(4100) ? 8 : execl(argv[0], "", "again", NULL);""")
+    run = make_cluster(donors=2, cache="16M", donor_size="64M").prefix(attach="at-once")
+    status = execute(["setpriv", "--bounding-set=-sys_admin", *run, "env", program], check=False).returncode
+    assert status == (8 if kernel == "6.12" else 7)
