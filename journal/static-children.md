@@ -80,7 +80,7 @@ The loader then ignores `LD_PRELOAD`, so the new program is treated like a stati
 gives the new program the real ids, and root's lowered child would be root again. 
 A static child's own `seteuid` and `exec` meet the same rule unseen. 0.5.0 had no such child in a run, but had the same for every program that the library alone was in or had started. This was read in `security/commoncap.c`, and not run: our kernel keeps the ids.
 
-It is not refused, and gives nobody an id or capability that they lack natively:
+The `seteuid` is [now refused](bugs/static-child-is-root-again.md). 0.6.0 let it pass, since it gives nobody an id or capability that they lack natively:
 
 - The kernel sets the effective ids to the *real* ones, which the new program has natively too. Any process may do the same by `setuid(getuid())`, and `sh` does so as it starts.
 - `no_new_privs` limits the capabilities to those held before the `exec`.

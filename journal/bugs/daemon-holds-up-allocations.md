@@ -1,16 +1,11 @@
-# `daemon` and `forkpty` hold up other threads' allocations (partly open)
+# `daemon` and `forkpty` held up other threads' allocations
 
-**Found by:** A model.
+**Found by** a model.
 
-**How it shows.** While the fork in either function waits for repair, other threads wait in `malloc`.
+**How it showed.** While the fork in either function waited for repair, other threads waited in `malloc`.
 
-**Cause.** libc calls its own `fork` there, and so misses [the wait that comes before the locks](fork-holds-up-allocations.md).
+**Cause.** libc calls its own `fork` there, and so missed [the wait that comes before the locks](fork-holds-up-allocations.md).
 
-**Fix.** The preloaded library now replaces `forkpty` too.
+**Fix.** At first both names were replaced, which missed a `daemon` that was found by `dlsym`. Now libc's `fork` is [diverted at its entry](programs-names-are-taken.md), whoever calls it.
 
-It replaces `daemon` only under libc's version of that name, since libraries may use it for a variable or a function of their own.
-
-**Still open** for a `daemon` that is found by `dlsym`, which names no version and so gets libc's. Its success ends the other threads anyway.
-A handler of `pthread_atfork` cannot fail the fork, so the fork would wait twice and pass its bound.
-
-**Test.** `test_other_threads_allocate_while_a_fork_waits_for_repair`, in `tests/faults/calls/test_slow_forks.py`. Its `daemon` case is an expected failure.
+**Test.** `test_other_threads_allocate_while_a_fork_waits_for_repair`, in `tests/faults/calls/test_slow_forks.py`.

@@ -18,7 +18,10 @@ Other threads could still use those mappings up in mid-call: beside one that map
 The move does not wait for calls that have begun, since one may be blocked on a file that this process serves. It asks for two more spare mappings for each, up to 64 calls.
 Our first version let them go on before the source was unmapped, and 2 runs of 3 were still killed there.
 
-**Limit.** Inline calls, `shmat` and the loader do not wait. If they use up the mappings, the destination is unmapped, as Linux 6.12 leaves it after most late failures of `mremap`, or the program is stopped with a message.
+A later model showed that `shmat` did not wait, and that a fixed `mmap` could lose its destination in the same way. `shmat` now waits. A move within far memory, or a fixed `mmap` of it, also splits its ranges off first,
+by giving them advice that differs from their neighbours'. The later steps then need no mapping, whatever other threads do. That costs four system calls for a move.
+
+**Limit.** Inline calls and the loader do not wait, and a move between local and far memory ends in the kernel's own `mremap`, which wants spare mappings anyway. If they use those up, the destination is unmapped, as Linux 6.12 leaves it after most late failures of `mremap`, or the program is stopped with a message.
 A fix would have to keep mappings for the move, make it one call, or hold those threads.
 
 | Way | Why not |
@@ -31,4 +34,4 @@ A fix would have to keep mappings for the move, make it one call, or hold those 
 
 The loader's `mmap` could be made to wait, but its `mprotect`, which also splits mappings, is an inline call like any other.
 
-**Tests.** `RefusedMremap.*`. Linux 6.12 was read, not run.
+**Tests.** `RefusedMremap.*` and `RefusedMmap.*`. Linux 6.12 was read, not run.

@@ -1,4 +1,4 @@
-# A trap's frame goes on the program's signal stack (a limit)
+# A trap's frame goes on the program's signal stack (open)
 
 **Found by** a model, while it fixed [the other uses of that stack](../own-signal-stacks.md). A thread makes an inline memory call on far memory, while its
 signal stack is shared with another thread or has been reused. The kernel writes about 3 KiB there, before any code of ours runs.
@@ -14,7 +14,7 @@ signal stack is shared with another thread or has been reused. The kernel writes
 | Refuse a stack that is shared | Nothing shows reuse, and it would stop programs that make no inline call |
 | Notify a supervisor in place of the trap | The call must be served in the calling thread, and only a signal gets code to run there |
 
-None of these was built. Calls through libc or `syscall` raise no signal, and are safe.
+Only the first was built. It kept the reused stack whole, but Go's programs then failed, as did the cases with coroutines and far stacks. Calls through libc or `syscall` raise no signal, and are safe.
 
 ## Why the fault is the program's
 
@@ -22,4 +22,4 @@ POSIX gives the implementation the whole range of a signal stack for as long as 
 reaches other threads has `SA_ONSTACK`, for the same reason as ours. With no farfence and no handler, one thread's `setuid` changed 2,781 bytes of another's signal stack. A program that keeps data there, or shares
 the stack, is therefore already exposed on Linux. farfence writes nothing outside that range, and nothing once the stack is disabled.
 
-**Tests.** `test_awkward_traps.py`, and `SmallSignalStack.IsNotOverrunByInlineCalls`. They hold that a disabled stack stays whole, and so do the pages on both sides of an enabled one. The case that kept data on an enabled stack was an expected failure, and never passed.
+**Tests.** `test_awkward_traps.py`, and `SmallSignalStack.IsNotOverrunByInlineCalls`. They hold that a disabled stack stays whole, and so do the pages on both sides of an enabled one. The case that keeps data on an enabled stack is expected to fail.
