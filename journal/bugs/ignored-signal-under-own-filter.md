@@ -26,5 +26,5 @@ The library must keep handlers out of its calls, and blocking is the only way th
 | A real-time signal | If it gets a handler during the call, it must be sent again, and would then come after later ones |
 | The library alone | It has no stand-ins, so a handler that another thread set meanwhile would run inside the call |
 
-We tried leaving ignored real-time signals unblocked. A thread gave one a handler and queued it four times while another made memory calls. They came out of order in 58 of 300 rounds, against none before, so it was undone.
+We tried leaving ignored real-time signals unblocked. A thread gave one a handler and queued it four times while another made memory calls. They came out of order in 82 of 300 rounds, against none before, so it was undone.
 `RealTimeSignal.InterruptsNobodyIfItIsIgnored` is expected to fail.

@@ -14,7 +14,7 @@ signal stack is shared with another thread or has been reused. The kernel writes
 | Refuse a stack that is shared | Nothing shows reuse, and it would stop programs that make no inline call |
 | Notify a supervisor in place of the trap | The call must be served in the calling thread, and only a signal gets code to run there |
 
-Only the first was built. It kept the reused stack whole, but Go's programs then failed, as did the cases with coroutines and far stacks. Calls through libc or `syscall` raise no signal, and are safe.
+Only the first was built. It kept the reused stack whole, but all three of the tests' Go programs that start children then failed. Calls through libc or `syscall` raise no signal, and are safe.
 
 ## Why the fault is the program's
 
