@@ -226,7 +226,7 @@ def test_one_cannot_lower_an_id_that_exec_might_raise_again(cluster, tmp_path, c
 def test_its_child_is_never_root_again(make_cluster, tmp_path, kernel):
     program = static_program(tmp_path, """
         if (argc > 1) return geteuid() == 4100 ? 7 : 1;
-        return seteuid(4100) ? 8 : execl(argv[0], "", "again", NULL);""")
+        return seteuid(4100) ? 8 : execl("/proc/self/exe", "", "again", NULL);""")
     run = make_cluster(donors=2, cache="16M", donor_size="64M").prefix(attach="at-once")
     status = execute(["setpriv", "--bounding-set=-sys_admin", *run, "env", program], check=False).returncode
     assert status == (8 if kernel == "6.12" else 7)
