@@ -10,6 +10,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [memory-mechanism](memory-mechanism.md) | Far memory is private anonymous memory under userfaultfd |
 | [held-pages](held-pages.md) | Pages that the kernel holds without a pin are found by trying to migrate them |
 | [uncounted-moves](uncounted-moves.md) | The kernel's count of moved pages is not trusted |
+| [failed-accesses](failed-accesses.md) | A handler of `SIGBUS` may retry a failed access, or leave, but not skip it |
 | [resumed-forks](resumed-forks.md) | A child outlives its snapshot, because its parent stands still |
 | [commit-on-touch](commit-on-touch.md) | Room is taken at the first write, and relatives share it until they differ |
 | [holds](holds.md) | A memory call holds other threads' faults, so it is one step |
@@ -134,6 +135,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [owned-memory](owned-memory.md) | A donor owns its whole size, in huge pages |
 | [donor-threads](donor-threads.md) | A donor's readers follow the load, and send from the store |
 | [store-format-3](store-format-3.md) | Random salts, a claim, and a migration that moves pages |
+| [keeping-a-stores-name](keeping-a-stores-name.md) | A store in use has a second name |
 | [limits](limits.md) | A donor heeds its cgroup and its machine |
 
 ## The network
@@ -157,6 +159,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 |---|---|
 | [live-settings](live-settings.md) | A change to a running host lasts until its setting is edited |
 | [operating](operating.md) | Commands ask every node themselves |
+| [unknown-nodes](unknown-nodes.md) | A command takes a node's silence for a no |
 | [new-user-trial](new-user-trial.md) | What a reader of the manual could do and diagnose, and how the manual changed |
 | [operators-keys](operators-keys.md) | Only an operator's key changes the fleet |
 | [rolling-upgrades](rolling-upgrades.md) | The channel and the state grow by addition, and say what they need |
@@ -170,6 +173,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [promise-tests](promise-tests.md) | Which test checks which promise |
 | [simulator](simulator.md), [simulator-coverage](simulator-coverage.md) | The simulator, what it found, and what it covers |
 | [testing-programs](testing-programs.md) | Each memory call meets pages in each state |
+| [tests-attach-late](tests-attach-late.md) | The rigs attach late, as users do |
 | [stock-kernels](stock-kernels.md) | Debian 13's kernel, in a guest |
 | [half-speed](half-speed.md), [starved-machines](starved-machines.md) | Fault tests on slow and crowded machines |
 | [strict-again](strict-again.md), [second-reading](second-reading.md), [second-reading-0.6](second-reading-0.6.md), [second-reading-room](second-reading-room.md) | Tests that had been loosened, and what that hid |

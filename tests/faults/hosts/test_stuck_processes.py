@@ -10,7 +10,7 @@ from local_cluster import execute, of_each_thread, wait_until
 from record import CLIENTS
 from runs import ask, next_line, shell, start_host, tell
 
-pytestmark = pytest.mark.guest("6.18", modules=["ext4"])
+pytestmark = [pytest.mark.guest("6.18", modules=["ext4"]), pytest.mark.at_once]
 
 
 def states_of(pid):
@@ -30,7 +30,7 @@ def test_stuck_processes_hold_up_no_fork_command_or_restart(make_rig):
     execute(["sh", "-ec", "mkfs.ext4 -q -E nodiscard -O ^has_journal /dev/vda 1M;"
                           "mount /dev/vda /mnt; truncate --size=4K /mnt/file"])
     rig = make_rig(donors=2, cache="32M")
-    forker = shell(rig, "forker", attach="at-once")
+    forker = shell(rig, "forker")
     stuck = [CLIENTS / "stuck", "/mnt/file"]
     bystander, idle, writing = rig.spawn(stuck), rig.start(stuck, limit="1M"), rig.start(stuck, limit="1M")
     assert [next_line(process) for process in (bystander, idle, writing)] == ["ready"] * 3
