@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include "base/proc_files.h"
 #include "donor/store/store.h"
@@ -42,6 +43,23 @@ TEST_F(MediumTest, ItIsMappedInHugePagesOrSaysHowMuchIsNot) {
     const uint64_t huge = 1024 * number_in("/proc/self/smaps_rollup", "ShmemPmdMapped:");
     EXPECT_EQ(huge + medium->bytes_in_small_pages(), kLength / (2 << 20) * (2 << 20));
     EXPECT_GE(bytes_held(), kLength);
+  }
+}
+
+bool kernel_gives_a_huge_page() {
+  const Mapping room = Mapping::reserved(2 * kHugePageBytes);
+  std::byte* const start =
+      room.bytes().data() + (-reinterpret_cast<uintptr_t>(room.bytes().data()) % kHugePageBytes);
+  FARFENCE_CHECK(mmap(start, kHugePageBytes, PROT_READ | PROT_WRITE,
+                      MAP_SHARED | MAP_ANONYMOUS | MAP_FIXED | MAP_POPULATE, -1, 0) == start);
+  return madvise(start, kHugePageBytes, kMadvCollapse) == 0;
+}
+
+TEST_F(MediumTest, ItHasHugePagesAfterEachStartIfTheKernelGivesAny) {
+  if (!kernel_gives_a_huge_page()) GTEST_SKIP() << "needs huge pages";
+  for (int start = 0; start < 2; ++start) {
+    open();
+    EXPECT_GT(number_in("/proc/self/smaps_rollup", "ShmemPmdMapped:"), 0);
   }
 }
 
