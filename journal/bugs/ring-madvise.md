@@ -6,6 +6,7 @@ their old contents, and resident ones raised `SIGBUS`. It breaks the contract's 
 **Cause.** The operation is no system call, so seccomp cannot see it. A run restricts each ring as it is made. The library alone does not see that happen.
 
 **Fix.** Such a process's userfaultfd has `UFFD_FEATURE_EVENT_REMOVE`. The daemon kills it, with a message, for any discard that it did not order, and maps no page between reading a report and judging it.
+It reads reports into the process's record, so if it is killed in between, its successor judges them. The channel would not do, since a process could forge a report there.
 
 Every discard then waits for the daemon, and holds up its fills. With nothing else changed, a scan fell from 529-646 MiB/s to 200-219. So the evictor moves clean pages to its staging area,
 which has a second userfaultfd that reports nothing.
@@ -21,7 +22,7 @@ which has a second userfaultfd that reports nothing.
 An earlier series, with the moves alone, made the scan 513-542 MiB/s against 529-646. Each move flushes the TLB, which should cost more where many threads run on idle cores; that was not measured.
 A discard or free of resident pages always waits for the daemon. So does the drop of a clean page that cannot be moved, as when it is pinned. The evictor has one more descriptor.
 
-**The limit.** The program is killed, where every other such call gets an error. Old contents can still come back if the daemon is killed between reading the report and judging it,
+**The limit.** The program is killed, where every other such call gets an error. Old contents can still come back
 if the evictor is dropping those very pages the slow way, or after a ring installs and removes a guard region, which the kernel does not report. The last was staged on Linux 7.3: both operations succeeded, and an evicted page read its old byte where Linux gives zero.
 
 Only a program that breaks the library's first rule meets this, and the kernel gives a library no means to stop it:
@@ -31,7 +32,7 @@ Only a program that breaks the library's first rule meets this, and the kernel g
 - A guard that has been removed leaves an empty entry, just as an eviction does. Only a marker in each absent page would show it, by `UFFD_FEATURE_WP_UNPOPULATED`. That costs a call at each eviction and fault, and leaves a race.
 - A ring can be restricted only before it is enabled. The program's rings may be older than the attachment. Recent source can restrict a whole task, but our kernel refused that, and it too would miss those rings.
 
-The two races could be narrowed, by reading reports into memory that outlasts the daemon and by counting them. We did not add that, since the guard would still pass, and a wrong count would kill a program that keeps the rules.
+The race with the evictor could be narrowed by counting reports. We did not add that, since a wrong count would kill a program that keeps the rules.
 
 | Idea | Outcome |
 |---|---|
@@ -52,4 +53,4 @@ A second attempt tried each remaining means on Linux 7.3:
 
 Under `farfence run --heap local` the operation fails with `EACCES`.
 
-**Tests.** `test_with_the_library_alone_a_discard_by_ring_gives_no_old_contents`. It demands the kill and its message. One that demanded an error went when this became a limit: it had never passed, and as an expected failure it held only that same kill. `test_nor_does_a_guard_region_by_ring` is expected to fail.
+**Tests.** `test_with_the_library_alone_a_discard_by_ring_gives_no_old_contents`. It demands the kill and its message. One that demanded an error went when this became a limit: it had never passed, and as an expected failure it held only that same kill. `test_nor_does_a_discard_whose_report_the_daemon_has_read_as_it_dies` holds the daemon with a tracer. `test_nor_does_a_guard_region_by_ring` is expected to fail.

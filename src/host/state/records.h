@@ -122,6 +122,7 @@ struct PartitionRecord {
   std::atomic<wire::Version> latest_version;
   std::atomic<bool> may_have_lost_pages;  // Until then no version says so.
   std::atomic<int64_t> stored_pages;      // With a version. For status: a kill may leave it one off.
+  alignas(64) std::array<std::byte, 256> unjudged_reports;  // See RemovalWatch.
   alignas(1024) MemberRecord member;
   // Of `extents`. Never cleared.
   alignas(1024) std::array<std::atomic<bool>, kArenaExtents / kGroupExtents> groups_used;

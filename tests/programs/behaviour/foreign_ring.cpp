@@ -1,12 +1,13 @@
 // Discards far memory through a ring that farfence did not set up, and prints what came of it.
 // The argument is its descriptor in the parent. Without one it makes its own, and with `guard` it
-// also discards by a guard region that comes and goes.
+// also discards by a guard region that comes and goes. With `later` it first waits for a line.
 #include <liburing.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cstdio>
 #include <cstring>
+#include <iostream>
 #include <string>
 
 #include "base/linux.h"
@@ -39,7 +40,9 @@ long discard_by_guard(io_uring& ring, Bytes bytes) {
   return result < 0 ? result : advise(ring, bytes, farfence::kernel::kMadvGuardRemove);
 }
 
-const char* outcome(const char* descriptor, bool by_guard) {
+const char* outcome(const std::string& way) {
+  const bool by_guard = way == "guard";
+  const bool of_one_page = by_guard || way == "later";
   constexpr farfence_options kOptions{.limit_bytes = 8 * kMiB};
   if (farfence_attach(&kOptions) != FARFENCE_OK) return farfence_attach_failure();
   void* address = nullptr;
@@ -48,11 +51,16 @@ const char* outcome(const char* descriptor, bool by_guard) {
   fill(bytes, 1);
 
   io_uring ring{};
-  long result = descriptor != nullptr ? take_parents_ring(ring, std::stoi(descriptor))
-                                      : io_uring_queue_init(4, &ring, 0);
-  const Bytes discarded = by_guard ? pages(bytes, 4096, 1) : bytes;
-  while (by_guard && resident_pages(discarded) != 0) fill(pages(bytes, 0, 4096), 1);
+  long result = !way.empty() && !of_one_page ? take_parents_ring(ring, std::stoi(way))
+                                             : io_uring_queue_init(4, &ring, 0);
+  const Bytes discarded = of_one_page ? pages(bytes, 4096, 1) : bytes;
+  while (of_one_page && resident_pages(discarded) != 0) fill(pages(bytes, 0, 4096), 1);
+  if (way == "later") {
+    std::cout << "ready\n";
+    std::cin.get();
+  }
   if (result == 0) result = by_guard ? discard_by_guard(ring, discarded) : advise(ring, bytes, MADV_DONTNEED);
+  if (way == "later") std::cout << "discarded\n" << std::flush;
   if (!mismatch(discarded, result == 0 ? kZeros : 1).empty()) return "wrong bytes";
   return strerror(static_cast<int>(-result));
 }
@@ -60,7 +68,4 @@ const char* outcome(const char* descriptor, bool by_guard) {
 }  // namespace
 }  // namespace behaviour
 
-int main(int /*argc*/, char** argv) {
-  const bool by_guard = argv[1] != nullptr && std::string_view(argv[1]) == "guard";
-  puts(behaviour::outcome(by_guard ? nullptr : argv[1], by_guard));
-}
+int main(int /*argc*/, char** argv) { puts(behaviour::outcome(argv[1] != nullptr ? argv[1] : "")); }

@@ -9,7 +9,7 @@ import subprocess
 
 import pytest
 
-from local_cluster import BUILD, execute
+from local_cluster import BUILD, execute, process_state, wait_until
 
 PROGRAM = BUILD / "tests/programs/foreign_ring"
 SYS_IO_URING_SETUP = 425
@@ -50,3 +50,21 @@ def test_nor_does_a_guard_region_by_ring(cluster):
     if outcome.stdout == "Invalid argument\n":
         pytest.skip("this kernel has no guard regions")
     assert outcome.stdout in ("Success\n", "Permission denied\n") or "io_uring" in outcome.stderr, outcome.stdout
+
+
+def test_nor_does_a_discard_whose_report_the_daemon_has_read_as_it_dies(cluster):
+    program = cluster.spawn([PROGRAM, "later"], env=cluster.env(), stderr=subprocess.PIPE)
+    assert program.stdout.readline() == "ready\n"
+    tracer = cluster.spawn(["strace", "-f", "-o", os.devnull, "-p", cluster.pid("host0"),
+                            "-P", "anon_inode:[userfaultfd]", "-e", "inject=read:delay_exit=1000s"],
+                           stderr=subprocess.PIPE)
+    while "attached" not in tracer.stderr.readline():
+        assert tracer.poll() is None
+    print(file=program.stdin, flush=True)
+    assert program.stdout.readline() == "discarded\n"
+    os.kill(cluster.pid("host0"), signal.SIGKILL)
+    tracer.kill()
+    wait_until(lambda: process_state(cluster.pid("host0")) is None)
+    cluster.up()
+    output, errors = program.communicate(timeout=60)
+    assert (program.returncode, output) == (-signal.SIGKILL, "") and "through io_uring" in errors

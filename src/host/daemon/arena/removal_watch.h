@@ -2,6 +2,7 @@
 
 #include <linux/userfaultfd.h>
 
+#include <algorithm>
 #include <mutex>
 #include <shared_mutex>
 #include <span>
@@ -16,22 +17,26 @@ class RemovalWatch {
  public:
   using Leave = std::shared_lock<std::shared_timed_mutex>;
 
-  RemovalWatch(channel::Removals& shared, uint64_t arena_address) : shared_(shared), arena_(arena_address) {
-    shared_.judging = 0;  // The last daemon may have died in between.
+  // The kernel gives a report only once, so it is read into `unjudged`, which outlasts the daemon.
+  RemovalWatch(channel::Removals& shared, uint64_t arena_address, std::span<std::byte> unjudged)
+      : shared_(shared),
+        arena_(arena_address),
+        unjudged_(reinterpret_cast<uffd_msg*>(unjudged.data()), unjudged.size() / sizeof(uffd_msg)) {
+    judge(unjudged_);  // The last daemon may have died in between.
+    shared_.judging = 0;
   }
 
   [[nodiscard]] bool saw_unordered() const { return shared_.unordered; }
 
-  template <typename Read>
-  std::span<const uffd_msg> read_and_judge(Read read) {
+  // `read` fills as much of a span as it can. Both return how many reports there were.
+  size_t read_and_judge(std::span<uffd_msg> reports, const auto& read) {
     const std::lock_guard lock(mutex_);
     ++shared_.judging;
-    const std::span<const uffd_msg> messages = read();
-    for (const uffd_msg& message : messages) {
-      if (message.event == UFFD_EVENT_REMOVE && !is_ordered(message)) shared_.unordered = true;
-    }
+    const size_t count = read(unjudged_.first(reports.size()));
+    std::ranges::copy(unjudged_.first(count), reports.begin());
+    judge(unjudged_.first(count));
     ++shared_.judging;
-    return messages;
+    return count;
   }
 
   // Pages may be mapped if this owns its lock. It waits only so long, since a process can make a read block.
@@ -43,6 +48,13 @@ class RemovalWatch {
   }
 
  private:
+  void judge(std::span<uffd_msg> messages) {
+    for (uffd_msg& message : messages) {
+      if (message.event == UFFD_EVENT_REMOVE && !is_ordered(message)) shared_.unordered = true;
+      message.event = 0;
+    }
+  }
+
   [[nodiscard]] bool is_ordered(const uffd_msg& message) const {
     const PageRange pages = shared_.ordered;
     return message.arg.remove.start >= arena_ + (uint64_t{pages.first} * kPageBytes) &&
@@ -51,6 +63,7 @@ class RemovalWatch {
 
   channel::Removals& shared_;
   uint64_t arena_;
+  std::span<uffd_msg> unjudged_;
   std::shared_timed_mutex mutex_;
 };
 

@@ -76,7 +76,8 @@ PageRange Userfault::first_band(PageRange pages) const {
   return channel::first_band(pages, [&](Extent extent) { return stripe_of(extent); });
 }
 
-void Userfault::set_channel(channel::Channel* channel, std::function<void()> on_due) {
+void Userfault::set_channel(channel::Channel* channel, std::function<void()> on_due,
+                            std::span<std::byte> unjudged_reports) {
   striping_ = channel != nullptr ? &channel->striping : nullptr;
   const std::vector<Stripe> inherited = std::exchange(inherited_bands_, {});
   for (Extent extent = 0; channel != nullptr && extent < inherited.size(); ++extent) {
@@ -87,7 +88,8 @@ void Userfault::set_channel(channel::Channel* channel, std::function<void()> on_
   if (channel == nullptr) paused_.reset();
   if (channel != nullptr) paused_.emplace(channel->pause, std::move(on_due));
   removals_.reset();
-  if (channel != nullptr && channel->removals.reported) removals_.emplace(channel->removals, arena_);
+  if (channel != nullptr && channel->removals.reported)
+    removals_.emplace(channel->removals, arena_, unjudged_reports);
 }
 
 // The kernel reports a fork or a move only when no fault is left to report, and takes no page until then. A
@@ -135,11 +137,11 @@ size_t Userfault::unread_reports() const {
 bool Userfault::read_some_reports(std::vector<Fault>& faults, Stripe stripe) {
   const uint64_t ticket = expected_fork_;  // Afterwards it could be that of a later fork.
   std::array<uffd_msg, 8> buffer;  // NOLINT(cppcoreguidelines-pro-type-member-init): the read fills it.
-  const auto read_messages = [&] {
-    const ssize_t size = read(fd(stripe), buffer.data(), sizeof buffer);
-    return std::span<const uffd_msg>(buffer).first(size > 0 ? size / sizeof(uffd_msg) : 0);
+  const auto read_into = [&](std::span<uffd_msg> room) -> size_t {
+    return std::max(read(fd(stripe), room.data(), room.size_bytes()), ssize_t{0}) / sizeof(uffd_msg);
   };
-  const auto messages = removals_ ? removals_->read_and_judge(read_messages) : read_messages();
+  const auto messages =
+      std::span(buffer).first(removals_ ? removals_->read_and_judge(buffer, read_into) : read_into(buffer));
   for (const uffd_msg& message : messages) {
     if (message.event == UFFD_EVENT_FORK)
       on_fork_(stripe, Fd(static_cast<int>(message.arg.fork.ufd)), ticket);

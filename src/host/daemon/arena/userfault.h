@@ -40,7 +40,8 @@ class Userfault final : public AddressSpace {
   void inherit_bands(const Userfault& parent);
 
   // While no worker visits. `on_due` is called whenever `paused_threads_due` has come nearer.
-  void set_channel(channel::Channel* channel, std::function<void()> on_due = {});
+  void set_channel(channel::Channel* channel, std::function<void()> on_due = {},
+                   std::span<std::byte> unjudged_reports = {});
   void set_fork_handler(ForkHandler handler) { on_fork_ = std::move(handler); }
 
   [[nodiscard]] int fd(Stripe stripe = 0) const { return descriptors_[stripe].get(); }

@@ -13,7 +13,8 @@ namespace farfence::host {
 ServedProcess::ServedProcess(HostServices& host, Origin origin)
     : host_(host), origin_(std::move(origin)), ended_(!origin_.taking_over) {
   origin_.link.channel().ends.daemon = channel::kFeatures;
-  origin_.arena->set_channel(&origin_.link.channel(), [this] { wake_for_upkeep(); });
+  origin_.arena->set_channel(
+      &origin_.link.channel(), [this] { wake_for_upkeep(); }, origin_.replicas->record.unjudged_reports);
   origin_.arena->set_fork_handler(std::bind_front(&ServedProcess::on_fork, this));
 }
 
