@@ -378,7 +378,7 @@ TEST_F(FreshRuns, AreCancelledOrWaitedForBeforeAFork) {
   Charge charge(context);
   Relatives relatives(context, charge);
   Snapshot snapshot(context, loader, outbox, eviction, repair, relatives, {std::move(child), 1}, Claim::batch,
-                    now);
+                    Standstill(), now);
   EXPECT_EQ(snapshot.step(bulk_lane.outgoing, context.budget, now), std::nullopt);
   EXPECT_EQ(context.table.count(PageState::loading), 0);
 
