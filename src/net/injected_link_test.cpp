@@ -8,7 +8,7 @@ namespace farfence::net {
 namespace {
 
 constexpr uint64_t kBytePerNanosecond = 8'000'000'000;
-constexpr size_t kThousandOnTheWire = 1000 - 56 - 28;
+constexpr size_t kThousandOnTheWire = 1000 - 72 - 28;
 constexpr Instant kStart{1h};
 
 Duration least_time(size_t bytes, uint64_t bits_per_second) {
@@ -37,7 +37,7 @@ TEST(InjectedLink, AMarkPassesAllButOneFrameOnlyWhereItIsObeyed) {
   for (const bool obeys : {false, true}) {
     InjectedLink link({0us, kBytePerNanosecond, obeys});
     for (int queued = 0; queued < 100; ++queued) link.depart(kThousandOnTheWire, kStart);
-    const Duration waited = obeys ? 1584ns : 100us;
+    const Duration waited = obeys ? 1600ns : 100us;
     EXPECT_EQ(link.depart(kThousandOnTheWire, kStart, /*marked=*/true), waited + 1us);
     EXPECT_EQ(link.depart(kThousandOnTheWire, kStart, /*marked=*/true), waited + 2us);
     EXPECT_EQ(link.depart(kThousandOnTheWire, kStart), 103us);

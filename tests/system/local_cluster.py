@@ -15,7 +15,8 @@ BUILD = Path(os.environ.get("FARFENCE_BUILD", ROOT / "build"))
 FARFENCE = BUILD / "bin" / "farfence"
 # Set by `scripts/test starved`. Daemons then get so little processor time that waits must be longer.
 STARVED = "FARFENCE_STARVED" in os.environ
-SLOWNESS = 10 if STARVED else 1
+IN_A_GUEST = "FARFENCE_GUEST_REPORTS" in os.environ  # Its processor is emulated.
+SLOWNESS = 10 if STARVED else 4 if IN_A_GUEST else 1
 MiB = 1 << 20
 GiB = 1 << 30
 
@@ -103,6 +104,7 @@ class Cluster:
         self.dir.chmod(0o755)
         self._programs = []
         self._pids = {}
+        self.run_options = {}  # For every `farfence run`.
         if self.TESTS_UNBACKED and in_a_test():
             options.setdefault("unbacked", True)
         try:
@@ -139,7 +141,7 @@ class Cluster:
     # Programs. Their options are those of `farfence run`.
 
     def prefix(self, **options):
-        return [str(FARFENCE), "run", "--dir", str(self.dir), *flags(**options), "--"]
+        return [str(FARFENCE), "run", "--dir", str(self.dir), *flags(**self.run_options | options), "--"]
 
     def run(self, argv, check=True, timeout=120, env=None, input=None, **options):
         return execute(self.prefix(**options) + list(argv), check=check, timeout=timeout, env=env, input=input)

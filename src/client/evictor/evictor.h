@@ -56,8 +56,7 @@ class Evictor {
     if (programs) have_done([this, identity = *programs] { follower_.follow(identity); });
   }
 
-  // Before the program's first thread gives itself a seccomp filter, or Landlock rules.
-  void follow_filter();
+  // Before the program's first thread gives itself Landlock rules, which shows that its filters allow that.
   void follow_landlock();
 
   // PR_SET_MM_MAP, for which the program's own filter may kill its threads. `layout` is not far.
@@ -65,8 +64,6 @@ class Evictor {
     have_done([layout] { sys(SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, layout, sizeof *layout, 0); });
   }
 
-  // Before the process gets a ring, or a child that shares its memory.
-  void expect_unlisted_descriptors() { remover_.kernel_held_pages().expect_unlisted_descriptors(); }
   // Before the program puts a seccomp filter on all its threads. Any thread may call it at any time.
   void expect_filter() { assistants_.stop_starting(); }
 
@@ -97,8 +94,6 @@ class Evictor {
   MaybeFailure join_daemon();
   MaybeFailure map_channel();
   void do_errand();
-  void follow_untold_changes();
-  void confine_beside_programs_filter();
   [[nodiscard]] bool may_have_foreign_filter() const;
   [[nodiscard]] std::optional<long> pidfd_to_borrow_by() const;
   [[noreturn]] void serve();

@@ -25,9 +25,7 @@ struct FleetOptions {
   // journal/groups.md.
   size_t scatters_up_to = wire::kMostDonorsToScatterOver;
   size_t group_extents = (size_t{16} << 30) / kExtentBytes;
-  bool restoring = false;  // Partitions are still to be restored after the first tick.
-  // How long the machine has been suspended in all, which the instants that the fleet is told leave out.
-  std::function<Duration()> time_asleep = [] { return Duration::zero(); };
+  bool restoring = false;      // Partitions are still to be restored after the first tick.
   std::function<void()> wake;  // Asks for a tick. Called from any thread; must not block.
 };
 
@@ -43,7 +41,7 @@ struct LastWord {
   wire::Reserved own_reserved;
   wire::Holders others_largest{};
   bool others_repair = false;  // Other hosts have extents that lack two complete copies.
-  uint32_t own_copies = 0;
+  uint32_t own_copies = 0;     // With those that it may have granted since.
   uint32_t others_copies = 0;
   bool keeps_ended_boots = false;
   uint64_t drains = 0;

@@ -15,7 +15,8 @@ from local_cluster import MiB, wait_until
 from record import CLIENTS
 
 TOUCHER = """
-import ctypes, mmap, threading, time
+import ctypes, mmap, sys, threading, time
+ballast = [mmap.mmap(-1, 32 << 20, flags=mmap.MAP_PRIVATE) for _ in range(int(sys.argv[1]) // 32)]
 one, others = (mmap.mmap(-1, 32 << 20, flags=mmap.MAP_PRIVATE) for _ in range(2))
 page = ctypes.addressof(ctypes.c_char.from_buffer(one))
 def fault_on():
@@ -103,6 +104,7 @@ def test_status_is_not_ok_while_a_call_waits(rig):
     assert caller.wait() == 0
 
 
+@pytest.mark.at_once
 def test_status_is_not_ok_while_a_fork_waits_for_its_child(rig):
     parent = start_paused(rig, "os.fork() and os.wait()")
     with frozen(rig.pid("host0"), "tender"):
@@ -112,6 +114,7 @@ def test_status_is_not_ok_while_a_fork_waits_for_its_child(rig):
     await_calm(rig)
 
 
+@pytest.mark.at_once
 def test_status_is_not_ok_while_the_door_takes_nobody_in(rig):
     with frozen(rig.pid("host0"), "door"):
         program = rig.start(["true"])
@@ -120,6 +123,7 @@ def test_status_is_not_ok_while_the_door_takes_nobody_in(rig):
     await_calm(rig)
 
 
+@pytest.mark.at_once
 def test_status_is_not_ok_while_a_program_waits_for_its_reservation(make_rig):
     """Its neighbour's changed pages must leave first, over a slow link."""
     rig = make_rig(link="100Mbit", cache="64M")
@@ -148,10 +152,10 @@ def spoil(rig, monkeypatch, tmp_path):
             rig.restart("host0")
 
     @contextlib.contextmanager
-    def spoiled(how):
+    def spoiled(how, ballast_mib=0):
         restart_host()
         rig.await_health()
-        program = rig.start([sys.executable, "-c", TOUCHER], limit="8M")
+        program = rig.start([sys.executable, "-c", TOUCHER, ballast_mib], limit="8M")
         order.write_text(f"{how} {program.stdout.readline()}")
         print(file=program.stdin, flush=True)
         yield restart_host
@@ -163,8 +167,9 @@ def spoil(rig, monkeypatch, tmp_path):
     return spoiled
 
 
-def test_status_is_not_ok_while_one_thread_is_never_woken(rig, spoil):
-    with spoil("forget"):
+@pytest.mark.parametrize("ballast_mib", [0, 256], ids=["one stripe", "many stripes"])
+def test_status_is_not_ok_while_one_thread_is_never_woken(rig, spoil, ballast_mib):
+    with spoil("forget", ballast_mib):
         assert "a fault that is served and does not end" in await_long_wait(rig)
 
 
@@ -177,6 +182,7 @@ def test_status_is_not_ok_while_one_fault_recurs_and_a_restart_does_not_hide_how
                                for partition in rig.partitions()))
 
 
+@pytest.mark.at_once
 def test_a_thread_that_faults_on_one_page_time_and_again_waits_for_nothing(rig):
     program = ("import mmap; page = mmap.mmap(-1, 4096, flags=mmap.MAP_PRIVATE); print(flush=True)\n"
                "while True: page[0] = 1; page.madvise(mmap.MADV_DONTNEED)")

@@ -53,8 +53,12 @@ def test_a_launcher_starts_what_it_can_natively(cluster, launcher, tmp_path):
 
 
 def test_sort_stays_small_for_the_buffer_with_which_it_reads_a_pipe(cluster):
-    command = ["sh", "-c", "echo | sort - /proc/self/status | grep -e Seccomp: -e Threads"]
-    assert cluster.run(command).stdout == execute(command).stdout
+    def status_under(prefix):
+        sort = cluster.spawn([*prefix, "sort"])
+        print("x" * 2**17, file=sort.stdin, flush=True)  # More than the pipe holds, so it has begun to read.
+        return execute(["grep", "-E", "^(Name|Seccomp|Threads):", f"/proc/{sort.pid}/status"]).stdout
+
+    assert status_under(cluster.prefix()) == status_under([])
 
 
 def test_a_program_with_inline_calls_is_guarded_from_its_start(cluster, tmp_path):
@@ -171,3 +175,16 @@ def test_a_library_that_starts_first_may_fork_and_make_a_thread(cluster, tmp_pat
         }""", "-shared", "-fPIC", "-Wl,-z,initfirst")
     script = f"LD_PRELOAD=$LD_PRELOAD:{first} grep Threads /proc/self/status"
     assert cluster.run(["sh", "-c", script]).stdout == "Threads:\t3\n"
+
+
+@pytest.mark.parametrize("attach", ["late", "at-once"])
+def test_a_break_beside_the_executable_is_refused_with_the_remedy(cluster, tmp_path, attach):
+    program = compile_c(tmp_path / "lisp", """
+        #include <unistd.h>
+        int main(void) {
+          void* before = sbrk(0);
+          return brk((void*)0x50000000) == 0 ? 0 : sbrk(0) == before ? 7 : 1;
+        }""", "-no-pie")
+    result = cluster.run([program], attach=attach, check=False)
+    assert result.returncode == 7 and "--heap local" in result.stderr
+    cluster.run([program], heap="local")

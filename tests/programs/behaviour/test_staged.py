@@ -10,7 +10,8 @@ from pathlib import Path
 import pytest
 
 from local_cluster import BUILD, MiB, execute
-from machines import LINUX_6_12, after, faking
+from losses import give_up_unknown_donors
+from machines import LINUX_6_12, faking
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
@@ -57,6 +58,7 @@ def test_mremap_of_lost_pages_fails(make_cluster, tmp_path):
     await_waiting(program)
     cluster.kill("donor0")
     cluster.restart("donor1", empty=True)
+    give_up_unknown_donors(cluster)
     cluster.wait_for(lambda status: status["lost_bytes"])
     program.communicate("\n", timeout=120)
     assert program.returncode == 0
@@ -117,5 +119,5 @@ def test_such_holes_with_the_library_alone(cluster):
 
 
 @pytest.mark.known_bug("mbind-forbidden-later", shows="wait status 9")
-def test_a_program_that_forbids_itself_mbind_where_pages_may_be_held(cluster, tmp_path):
-    assert_passes(start(cluster, "Sandbox.*", tmp_path, machine=after("mount -t tmpfs none /sys")))
+def test_a_program_that_forbids_itself_mbind(cluster, tmp_path):
+    assert_passes(start(cluster, "Sandbox.*", tmp_path))

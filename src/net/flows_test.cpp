@@ -1,0 +1,104 @@
+#include <sys/resource.h>
+
+#include <filesystem>
+#include <map>
+#include <thread>
+
+#include "net/test_cluster.h"
+
+namespace farfence::net {
+namespace {
+
+class SilentListener : public testing::TestWithParam<Traffic> {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(client_.call(silent_, make_message(8), GetParam()));
+    silent_.echoes = false;
+  }
+
+  // Returns the port from which the request came.
+  uint32_t ask() {
+    client_.port->send(silent_.address(), GetParam(), make_message(8), {});
+    silent_.serve();
+    return silent_.heard.back().path.to.port;
+  }
+
+  [[nodiscard]] uint32_t home() const { return silent_.heard.front().path.to.port; }
+  bool ask_until_a_detour() {
+    return eventually([&] {
+      std::this_thread::sleep_for(10ms);
+      return ask() != home();
+    });
+  }
+
+  EchoServer silent_;
+  TestCaller client_;
+};
+
+TEST_P(SilentListener, IsTriedFromAnotherPortWhoseAnswersWakeTheCaller) {
+  const int fd = client_.port->fd();
+  ASSERT_TRUE(ask_until_a_detour());
+  client_.collect();
+  silent_.urgent->reply(silent_.heard.back().path, make_message(16), {});
+  EXPECT_EQ(wait_readable({fd}, clock_now() + 20s), 1U);
+  client_.collect();
+  EXPECT_EQ(client_.replies.back(), make_message(16));
+}
+
+TEST_P(SilentListener, CostsNoOtherListenersAnswer) {
+  EchoServer healthy;
+  ASSERT_TRUE(client_.call(healthy, make_message(8), GetParam()));
+  ASSERT_TRUE(ask_until_a_detour());
+  healthy.urgent->reply(healthy.heard.back().path, make_message(16), {});
+  client_.collect();
+  EXPECT_EQ(client_.replies.back(), make_message(16));
+}
+
+TEST_P(SilentListener, ThatWasOnlySlowIsHeardAndAskedAsBefore) {
+  ASSERT_TRUE(ask_until_a_detour());
+  silent_.urgent->reply(silent_.heard.front().path, make_message(16), {});
+  client_.collect();
+  EXPECT_EQ(client_.replies.back(), make_message(16));
+  EXPECT_EQ(ask(), home());
+}
+
+INSTANTIATE_TEST_SUITE_P(EveryClass, SilentListener,
+                         testing::Values(Traffic::urgent, Traffic::bulk, Traffic::batch, Traffic::control));
+
+TEST(Detours, TakeAnEighthOfTheDescriptorsAtMostAndAllFlowsGetTheirTurn) {
+  EchoServer server;
+  std::array<TestCaller, 24> clients;
+  std::map<CallerId, Address> still_at_home;
+  for (TestCaller& client : clients) ASSERT_TRUE(client.call(server, make_message(8)));
+  for (const Heard& heard : server.heard) still_at_home[heard.caller] = heard.path.to;
+  server.echoes = false;
+  const auto count_descriptors = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+  };
+  const auto before = count_descriptors();
+  auto most = before;
+
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit few{128, usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &few), 0);
+  EXPECT_TRUE(eventually([&] {
+    std::this_thread::sleep_for(10ms);
+    for (TestCaller& client : clients) {
+      client.port->send(server.address(), Traffic::urgent, make_message(8), {});
+      client.collect();
+    }
+    most = std::max(most, count_descriptors());
+    server.serve();
+    for (const Heard& heard : std::exchange(server.heard, {})) {
+      if (still_at_home.contains(heard.caller) && still_at_home[heard.caller] != heard.path.to)
+        still_at_home.erase(heard.caller);
+    }
+    return still_at_home.empty();
+  }));
+  setrlimit(RLIMIT_NOFILE, &usual);
+  EXPECT_LE(most - before, 16);
+}
+
+}  // namespace
+}  // namespace farfence::net
