@@ -39,7 +39,7 @@ void tell_of_replaced_options(const farfence_options& asked, const channel::RunS
   compare("copies", asked.copies, given.copies_wanted());
   compare("reserve_room_bytes", asked.reserve_room_bytes, given.reserve_room_bytes);
   if (replaced.view().empty()) return;
-  complain({program_name,
+  complain({program_name(),
             " has the terms of its run, or of an earlier farfence_attach, in place of these options:",
             replaced.view()});
 }
@@ -48,7 +48,7 @@ MaybeFailure attach_with(std::string_view stated) {
   if (stated.find_first_not_of('\0', sizeof(farfence_options)) != std::string_view::npos)
     return Failure{FARFENCE_ERROR_INVALID, Message({"an option needs a later release of libfarfence"})};
   const farfence_options options = options_in(stated);
-  const std::string_view name = options.name != nullptr ? options.name : program_name;
+  const std::string_view name = options.name != nullptr ? options.name : program_name();
   if (options.name != nullptr && name.size() > Name::kCapacity) {
     return Failure{FARFENCE_ERROR_INVALID, Message({"a name can have 64 bytes at most"})};
   }

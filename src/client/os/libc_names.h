@@ -12,7 +12,10 @@ namespace farfence::client {
 
 int libcs_clone(int (*work)(void*), void* stack, int flags, void* argument, ...) asm("__clone");
 uintptr_t auxiliary_value(uintptr_t type) asm("__getauxval");
-extern const char* program_name asm("__progname");
+extern const char* libcs_program_name asm("__progname");
+
+// Programs from BSD define that variable all the same, and it is then null until libc has started.
+inline std::string_view program_name() { return libcs_program_name != nullptr ? libcs_program_name : ""; }
 
 // ---- These are not in libfarfence, which may be linked without a loader.
 

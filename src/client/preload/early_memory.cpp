@@ -20,7 +20,7 @@ constexpr size_t kMostBytes = 9 << 20;
 // It asks for 17 MiB to read a pipe, however little comes, and forks no workers.
 constexpr size_t kMostBytesOfSort = 20 << 20;
 
-size_t most_bytes() { return std::string_view(program_name) == "sort" ? kMostBytesOfSort : kMostBytes; }
+size_t most_bytes() { return program_name() == "sort" ? kMostBytesOfSort : kMostBytes; }
 
 size_t in_whole_pages(size_t bytes) { return bytes_of(pages_for(bytes)); }
 

@@ -89,7 +89,7 @@ void notice_if_local(const Arena& arena, uintptr_t address, size_t bytes, int pr
   const char* cause = is_code                      ? "is writable and executable"
                       : (flags & MAP_HUGETLB) != 0 ? "has huge pages"
                                                    : "must be at certain addresses";
-  complain({program_name, " maps much memory that ", cause, ", and so stays local"});
+  complain({program_name(), " maps much memory that ", cause, ", and so stays local"});
 }
 
 }  // namespace
@@ -111,7 +111,7 @@ std::optional<long> place_mapping(Attachment& attachment, SystemCall& call, cons
 void notice_go_without_cgo(const SystemCall& call) {
   const auto* action = reinterpret_cast<const SignalAction*>(call.arguments[1]);
   if (call.instruction == 0 && is_readable(action) && is_undiverted_go(action->handler))
-    complain({program_name, " is a Go program without cgo, and so its heap stays local"});
+    complain({program_name(), " is a Go program without cgo, and so its heap stays local"});
 }
 
 }  // namespace farfence::client

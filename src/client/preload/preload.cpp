@@ -81,7 +81,7 @@ long refuse_low_break() {
   static constinit std::atomic<bool> was_told = false;
   if (!was_told.exchange(true))
     complain(
-        {program_name, " wants its break beside its executable, which takes `farfence run --heap local`"});
+        {program_name(), " wants its break beside its executable, which takes `farfence run --heap local`"});
   return 0;
 }
 

@@ -62,7 +62,7 @@ bool are_calls_known(Code code) {
          holds(auxiliary_value(AT_SYSINFO_EHDR)) || holds(reinterpret_cast<uintptr_t>(&are_calls_known));
 }
 
-bool is_launcher() { return std::ranges::count(kLaunchers, program_name) != 0; }
+bool is_launcher() { return std::ranges::count(kLaunchers, program_name()) != 0; }
 
 bool names_other_user(std::span<const uint64_t> ids) {
   return std::ranges::any_of(ids, [](uint32_t id) { return id != UINT32_MAX && id != sys(SYS_geteuid); });

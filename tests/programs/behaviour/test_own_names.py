@@ -12,7 +12,7 @@ RESERVED = re.compile(r"_|(mem|str)[a-z]|getenv$|farfence_")
 NAMES = """brk clone daemon dl_iterate_phdr dladdr dlsym dlvsym fork forkpty getauxval gnu_get_libc_version malloc_trim
     mallopt msync prctl pthread_testcancel secure_getenv setegid seteuid setgid setregid setresgid setresuid setreuid
     setuid sigaltstack stpcpy syscall""".split()
-DEFINITIONS = "int calls;" + "".join(f"int {name}(void) {{ return ++calls; }}" for name in NAMES)
+DEFINITIONS = "int calls; char* __progname;" + "".join(f"int {name}(void) {{ return ++calls; }}" for name in NAMES)
 USES = "".join(f"int {name}(void);" for name in NAMES) + f"""
 extern int calls;
 int printf(const char*, ...);
