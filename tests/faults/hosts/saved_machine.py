@@ -92,21 +92,21 @@ class SavedMachine:
     def console(self):
         return self._console.read_text(errors="replace")
 
-    def tell(self, command):
-        print(command, file=self._qemu.stdin, flush=True)
-
     def ask(self, command):
         """The program's answer, or else the news that its daemon has ended."""
-        self.tell(command)
+        print(command, file=self._qemu.stdin, flush=True)
         return self.next_news()
 
     def next_news(self):
         return self._await(r"answer: (.*)\n|(the daemon has ended)")
 
     def save(self, name):
+        """Leaves it stopped."""
         self._order("stop")
         self._order("migrate", uri=f"exec:cat > {self._rig.dir / name}")
         wait_until(lambda: self._order("query-status")["status"] == "postmigrate", PATIENCE)
+
+    def run_on(self):
         self._order("cont")
 
     def switch_off(self):
@@ -118,4 +118,4 @@ class SavedMachine:
         self.switch_off()
         self._start("-incoming", f"exec:cat {self._rig.dir / name}")
         wait_until(lambda: self._order("query-status")["status"] != "inmigrate", PATIENCE)
-        self._order("cont")
+        self.run_on()

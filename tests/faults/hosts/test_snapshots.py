@@ -24,6 +24,7 @@ def test_a_second_run_stops_and_leaves_the_first_runs_pages_alone(own_network, m
     machine = SavedMachine(make_cluster(BesideAGuest, donors=2))
     assert machine.ask("fill a") == "a"
     machine.save("clone")
+    machine.run_on()
     assert machine.ask("fill b") == "b"
     machine.save("original")
 
@@ -42,12 +43,12 @@ def test_a_second_run_stops_though_every_donor_has_restarted(own_network, make_c
     rig = make_cluster(BesideAGuest, donors=2)
     machine = SavedMachine(rig)
     machine.save("snapshot")
+    machine.run_on()
     assert machine.ask("fill a") == "a"
     machine.switch_off()
     for donor in rig.donors:
         rig.kill(donor)
         rig.revive(donor)
     machine.go_back_to("snapshot")
-    machine.tell("fill b")
-    wait_until(lambda: "was set back" in machine.console() or rig.counter("pages_written"), PATIENCE)
-    assert not rig.counter("pages_written"), "donors took the snapshot's pages"
+    wait_until(lambda: "was set back" in machine.console() or rig.counter("host_heartbeats"), PATIENCE)
+    assert not rig.counter("host_heartbeats"), "donors took the snapshot for the host"
