@@ -31,7 +31,8 @@ MaybeFailure confine_this_thread() {
     filter.add(SYS_prctl, SECCOMP_RET_ALLOW, {equals(lower_half(0), option)});
   for (const int number : {SYS_pidfd_getfd, SYS_statx})
     filter.add(number, SECCOMP_RET_ALLOW, {});  // kill_notice.h
-  filter.add(SYS_rt_tgsigqueueinfo, SECCOMP_RET_ALLOW, {equals(lower_half(0), sys(SYS_getpid))});
+  for (const int number : {SYS_rt_tgsigqueueinfo, SYS_kill})
+    filter.add(number, SECCOMP_RET_ALLOW, {equals(lower_half(0), sys(SYS_getpid))});
   filter.add(SYS_rt_sigaction, SECCOMP_RET_ALLOW, {equals(lower_half(0), SIGBUS)});
   // For assistants.
   filter.add(SYS_clone, SECCOMP_RET_ALLOW, {equals(lower_half(0), Assistants::kCloneFlags, ~CLONE_UNTRACED)});

@@ -56,7 +56,7 @@ void tell_of_kill(channel::KillNotice& notice, std::optional<long> own_pidfd) {
   tell_user({"the host daemon is killing this process: ", notice.reason.view()}, own_pidfd);
   if (!own_pidfd) {
     set_last_handler(speak_and_await_kill);
-    raise_sigbus(sys(SYS_getpid), 0);
+    sys(SYS_kill, sys(SYS_getpid), SIGBUS);  // For any thread that does not block it.
     sleep_while(has_spoken, 0, &kTimeToSpeak);
   }
   notice.untold = false;

@@ -69,7 +69,9 @@ def test_a_handler_may_skip_an_access_to_a_truncated_file(cluster):
 
 
 def test_in_the_manuals_unit_the_daemons_kill_gives_its_reason(cluster):
-    pinner = """import ctypes, mmap
+    pinner = """import ctypes, mmap, signal, threading, time
+threading.Thread(target=time.sleep, args=[99], daemon=True).start()
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGBUS])
 block = mmap.mmap(-1, 128 << 20, mmap.MAP_PRIVATE)
 start = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(block)))
 ctypes.CDLL(None).mprotect(start, len(block), mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC)
