@@ -19,7 +19,7 @@ The move does not wait for calls that have begun, since one may be blocked on a 
 Our first version let them go on before the source was unmapped, and 2 runs of 3 were still killed there.
 
 A later model showed that `shmat` did not wait, and that a fixed `mmap` could lose its destination in the same way. `shmat` now waits. A move within far memory, or a fixed `mmap` of it, also splits its ranges off first,
-by giving them advice that differs from their neighbours'. The later steps then need no mapping, whatever other threads do. That costs four system calls for a move.
+by giving them advice that differs from their neighbours'. The later steps then need no mapping, whatever other threads do. That costs four calls for a move. The evictor makes them, since our first version killed a program whose filter forbids `madvise`.
 
 **Limit.** Inline calls and the loader do not wait, and a move between local and far memory ends in the kernel's own `mremap`, which wants spare mappings anyway. If they use those up, the destination is unmapped, as Linux 6.12 leaves it after most late failures of `mremap`, or the program is stopped with a message.
 A fix would have to keep mappings for the move, make it one call, or hold those threads.

@@ -87,6 +87,18 @@ farfence_error Arena::map(PageRange pages, int protection, Contents contents) {
   return FARFENCE_OK;
 }
 
+long Arena::advise_kernel(PageRange pages, int advice) const {
+  struct Advice {
+    void operator()() { result = arena->on_pages(SYS_madvise, pages, advice); }
+
+    const Arena* arena;
+    PageRange pages;
+    int advice;
+    long result = 0;
+  };
+  return host_.evictor.have_done(Advice{this, pages, advice}).result;
+}
+
 std::optional<PageRange> Arena::find_place(size_t bytes) {
   const auto found = bytes <= kArenaBytes ? regions_.find_free(pages_for(bytes)) : std::nullopt;
   if (found) return found;

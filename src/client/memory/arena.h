@@ -59,6 +59,8 @@ class Arena {
   long on_pages(long number, PageRange pages, Args... args) const {
     return sys(number, address_of(pages.first), bytes_of(pages.count), args...);
   }
+  // The same for madvise, which the evictor makes, since the program's own filter may forbid it.
+  [[nodiscard]] long advise_kernel(PageRange pages, int advice) const;
 
   [[nodiscard]] Hold hold_access(PageRange pages) const {
     return {host_.evictor, host_.evictor.channel().holds.all_access, pages};

@@ -111,7 +111,7 @@ long MemoryCalls::map_far(const Span& span, int protection, int flags) {
   const bool changes_protection = arena_.regions().any_of(
       span.inside, [&](const Region& region) { return region.usage.protection != protection; });
   const bool may_fail_halfway = changes_protection && !arena_.regions().all_free(span.inside);
-  const SplitOff place(span.address, may_fail_halfway ? span.bytes : 0, SplitOff::destination);
+  const SplitOff place(arena_, may_fail_halfway ? span.inside : PageRange{}, SplitOff::destination);
   if (place.is_refused() || arena_.map(span.inside, protection) != FARFENCE_OK) return -ENOMEM;
   if (locked && mlock(span.address, span.bytes, 0) < 0) {
     arena_.unmap(span.inside);

@@ -121,8 +121,8 @@ long MemoryCalls::remap_far(const Span& from, const Span& to, int flags, Usage u
   }
 
   if (!SpareMappings::suffice()) return -ENOMEM;
-  const SplitOff old_place(from.address, from.bytes, SplitOff::source);
-  const SplitOff new_place(destination.address, bytes_of(destination.inside.count), SplitOff::destination);
+  const SplitOff old_place(arena_, from.inside, SplitOff::source);
+  const SplitOff new_place(arena_, destination.inside, SplitOff::destination);
   if (old_place.is_refused() || new_place.is_refused()) return -ENOMEM;
   const bool has_contents =
       arena_.regions().any_of(from.inside, [](const Region& region) { return region.usage.backed; });

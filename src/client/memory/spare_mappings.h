@@ -4,6 +4,7 @@
 
 #include <tuple>
 
+#include "client/memory/arena.h"
 #include "client/os/mutex.h"
 #include "client/os/pages.h"
 
@@ -58,8 +59,8 @@ class SplitOff {
  public:
   enum Role : uint8_t { source = MADV_SEQUENTIAL, destination = MADV_RANDOM };
 
-  SplitOff(uintptr_t address, size_t bytes, Role role)
-      : address_(address), bytes_(bytes), is_refused_(advise(role) == -EAGAIN) {}
+  SplitOff(const Arena& arena, PageRange pages, Role role)
+      : arena_(arena), pages_(pages), is_refused_(advise(role) == -EAGAIN) {}
   ~SplitOff() { std::ignore = advise(MADV_NORMAL); }
   SplitOff(const SplitOff&) = delete;
 
@@ -67,11 +68,11 @@ class SplitOff {
 
  private:
   [[nodiscard]] long advise(int advice) const {
-    return bytes_ != 0 ? sys(SYS_madvise, address_, bytes_, advice) : 0;
+    return pages_.count != 0 ? arena_.advise_kernel(pages_, advice) : 0;
   }
 
-  uintptr_t address_;
-  size_t bytes_;
+  const Arena& arena_;
+  PageRange pages_;
   bool is_refused_;
 };
 

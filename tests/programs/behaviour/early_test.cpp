@@ -46,6 +46,14 @@ int status_of(pid_t child) {
   return status;
 }
 
+void forbid(uint32_t number) {
+  auto rules = std::to_array<sock_filter>(
+      {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, number, 0, 1),
+       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)});
+  const sock_fprog filter{rules.size(), rules.data()};
+  must(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter));
+}
+
 class Small : public testing::Test {
   void SetUp() override { ASSERT_FALSE(is_attached() || has_filter()); }
   void TearDown() override { EXPECT_TRUE(is_attached() && has_filter()); }
@@ -99,11 +107,7 @@ TEST_F(Small, AMappingThatGrowsLaterBecomesFar) {
 
 TEST_F(Small, SoItDoesUnderAFilterThatKillsForMbind) {
   const Bytes early = map(kMiB);
-  auto rules = std::to_array<sock_filter>(
-      {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_mbind, 0, 1),
-       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)});
-  const sock_fprog filter{rules.size(), rules.data()};
-  must(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter));
+  forbid(SYS_mbind);
   expect_far(bytes_at(mremap(early.data(), kMiB, kLarge, MREMAP_MAYMOVE), kLarge));
 }
 
@@ -234,6 +238,13 @@ TEST_F(Small, AttachesBeforeItsOwnFilter) {
   sock_filter allow = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
   const sock_fprog filter{1, &allow};
   EXPECT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter), 0);
+}
+
+TEST_F(Small, CommitsAReservationUnderAFilterThatKillsForMadvise) {
+  forbid(SYS_madvise);
+  const Bytes reserved = map(kMiB, PROT_NONE);
+  map_over(reserved);
+  EXPECT_FALSE(write_faults(reserved));
 }
 
 TEST_F(Small, AttachesBeforeACallThroughLibcsHandle) {
