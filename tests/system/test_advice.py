@@ -55,7 +55,7 @@ def test_it_points_a_jvm_to_the_manuals_options(cluster, tmp_path, options, advi
 
 
 def test_it_knows_the_most_that_the_host_would_grant(cluster):
-    cluster.start(["sleep", "600"], name="it", headroom="4M")
+    cluster.start(["sleep", "600"], name="it", headroom="4M", attach="at-once")
     most = wait_until(lambda: explain(cluster, "it"))["reservable_bytes"]
     wait_until(lambda: cluster.partitions("it"))
     assert "left to reserve" in cluster.cli("set", "it", "--reserve", most + 4096, check=False).stderr

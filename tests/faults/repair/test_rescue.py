@@ -3,7 +3,6 @@
 import contextlib
 import os
 import signal
-import socket
 import sys
 import threading
 import time
@@ -125,15 +124,19 @@ def repeating(step, interval):
 
 @contextlib.contextmanager
 def failing_to_start(rig):
+    """Each daemon ends as soon as a donor has answered it."""
+    def answers():
+        return rig.logs()["host0"].count(" is up")
+
     def try_to_start():
+        before = answers()
         rig.start_node("host0")
-        assert rig.await_exit("host0") == 1
+        wait_until(lambda: answers() > before)
+        rig.kill("host0")
 
     rig.kill("host0")
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as squatter:
-        squatter.bind((rig.ip("host0"), 7400))
-        with repeating(try_to_start, 0.1):
-            yield
+    with repeating(try_to_start, 0.1):
+        yield
     rig.start_node("host0")
 
 

@@ -210,5 +210,12 @@ def test_donors_are_killed_while_their_stores_have_no_name_and_no_room_for_a_cop
     for donor, tmpfs in zip(pair.donors, mounts):
         delete_both_names(pair, donor, tmpfs / donor)
     wait_until(lambda: all("has left its path" in pair.logs()[donor] for donor in pair.donors))
-    pair.restart(*pair.donors)
-    assert ask(program, "check") == RIGHT, "the program lost its pages"
+    pair.pause("host0")  # Or it would make empty copies.
+    for donor in pair.donors:
+        pair.kill(donor)
+    for donor in pair.donors:
+        pair.revive(donor)
+    assert any(store.holdings(tmpfs / donor)["copies"] for donor, tmpfs in zip(pair.donors, mounts)), \
+        "the program lost its pages"
+    pair.resume("host0")
+    assert ask(program, "check") == RIGHT

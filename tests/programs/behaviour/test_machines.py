@@ -60,8 +60,10 @@ def test_only_the_host_needs_the_device_and_nothing_needs_the_call(machine, dire
 
 def test_a_program_that_may_not_look_for_held_pages_is_refused_at_once(cluster):
     """Whatever the machine has now, it may come to hold some."""
-    for command in [BUILD / "examples/squares"], [*cluster.prefix(), "true"]:
-        result = execute([*faking(MBIND, error=errno.EPERM), *command], check=False, env=cluster.env())
+    forbidding = faking(MBIND, error=errno.EPERM)
+    for command in ([*forbidding, BUILD / "examples/squares"], [*forbidding, *cluster.prefix(), "true"],
+                    [*cluster.prefix(attach="at-once"), *forbidding, "true"]):
+        result = execute(command, check=False, env=cluster.env())
         assert result.returncode != 0 and "mbind is forbidden" in result.stderr
 
 

@@ -66,13 +66,21 @@ def test_dirty_read_only_pages_leave(cluster, kind):
              PROTECTOR])
 
 
-def test_a_filter_that_would_kill_later_kills_at_the_start(cluster):
+@pytest.fixture(params=["around the run", "in the run"])
+def filtered_run(cluster, request):
+    """The calls are tried by `farfence run` in the first case, and by the evictor in the second."""
+    if request.param == "around the run":
+        return lambda its_filter: [*its_filter, *cluster.prefix()]
+    return lambda its_filter: [*cluster.prefix(attach="at-once"), *its_filter]
+
+
+def test_a_filter_that_would_kill_later_kills_at_the_start(filtered_run):
     for call in MBIND, PROCESS_MADVISE, POLL, LSEEK, SCHED_YIELD, NANOSLEEP:
-        argv = ["prlimit", "--core=0", *faking(call, error=KILL), *cluster.prefix(), "echo", "started"]
+        argv = ["prlimit", "--core=0", *filtered_run(faking(call, error=KILL)), "echo", "started"]
         result = execute(argv, check=False)
         assert (result.returncode, result.stdout) == (-signal.SIGSYS, ""), call
 
 
-def test_one_that_fails_a_needed_call_has_it_named(cluster):
-    result = execute([*faking(NANOSLEEP, error=errno.EPERM), *cluster.prefix(), "true"], check=False)
+def test_one_that_fails_a_needed_call_has_it_named(filtered_run):
+    result = execute([*filtered_run(faking(NANOSLEEP, error=errno.EPERM)), "true"], check=False)
     assert result.returncode != 0 and "nanosleep is forbidden" in result.stderr

@@ -270,11 +270,12 @@ def test_an_inline_exec_stays_in_the_run_and_passes_on_its_signal_mask(cluster):
     assert libraries and mask == execute(command).stdout.strip()
 
 
-def test_a_script_without_an_interpreter_line_goes_to_the_shell(cluster, tmp_path):
+@pytest.mark.parametrize("attach", ["late", "at-once"])
+def test_a_script_without_an_interpreter_line_goes_to_the_shell(cluster, tmp_path, attach):
     script = tmp_path / "script"
     script.write_text('echo "$1"')
     script.chmod(0o755)
-    assert cluster.run([script, "word"]).stdout == "word\n"
+    assert cluster.run([script, "word"], attach=attach).stdout == "word\n"
 
 
 @needs_root
