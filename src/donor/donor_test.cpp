@@ -251,6 +251,22 @@ TEST_F(DonorTest, APullFromBeforeARebootStaysOutOfANewCopyOfTheSameName) {
   EXPECT_EQ(read(0, 5, 0).status, Status::no_such_page);
 }
 
+// Unlike two boots, two daemons of one boot share their names for copies.
+TEST_F(DonorTest, APullForAnEarlierDaemonStaysOutOfANewCopyOfTheSameName) {
+  fill(0, 5, 0, 0);
+  fill(1, 1, 0, 1);
+  ask(0, Kind::sync, 0, sync_from(5, {1}, 1));
+  run_for(delay);
+  ++incarnation;
+  ask(0, Kind::heartbeat, 0, wire::Heartbeat{});
+  ask(0, Kind::free, 1, wire::FreeItem{5});
+  ASSERT_EQ(read(0, 5, 0).status, Status::no_such_copy);
+  fill(0, 5, 0, 0);
+  run_for(1s);
+  replies.clear();
+  EXPECT_EQ(read(0, 5, 0).status, Status::no_such_page);
+}
+
 TEST_F(DonorTest, ARepeatedSyncGetsTheSameResultAndANewOneReplacesIt) {
   fill(0, 5, 0, 0);
   ask(0, Kind::sync, 0, sync_from(5, {1}, 1));
