@@ -21,7 +21,7 @@ a program with 32 such threads sent zeros to its reader in **34 runs of 40**. No
 
 We found no other file that can be mapped and can hold a second. The ring must be made at attach: a root evictor that could make one later would not be confined at all.
 
-Containers and some distributions forbid io_uring, so the poll stays for them, [made at attach](bugs/used-up-aio-limit-kills.md). At first we tried the ring everywhere, and a filter that kills for it, as systemd's do,
+Containers and some distributions forbid io_uring, so the poll stays for them, made at the first eviction in [room that was taken at attach](bugs/used-up-aio-limit-kills.md). At first we tried the ring everywhere, and a filter that kills for it, as systemd's do,
 killed every program. Now any filter but ours means the poll. A script of small programs pays nothing there,
 and the child of a 1 GiB process exits in 84 ms, not 9.
 

@@ -4,7 +4,9 @@
 
 **Cause.** Under a foreign filter, no page may leave before [an AIO request holds the userfaultfd](../memory-tie.md). It was made at the first eviction, and any user can use up `fs.aio-max-nr` before that.
 
-**Fix.** It is made as the process attaches, which otherwise fails with that cause.
+**Fix.** Its room is taken as the process attaches, which otherwise fails with that cause.
+
+**What we got wrong.** At first the request itself was made then. That raced with the daemon's `UFFDIO_API`, before which a poll of a userfaultfd ends at once. Nothing then held the file, and a process that died while the daemon was away could write zeros. `test_unserved.py` caught it.
 
 **Cost.** Under a foreign filter, or without io_uring, the end or `exec` of every process that attaches waits tens of milliseconds for the kernel. Only those that had evicted a page did before.
 

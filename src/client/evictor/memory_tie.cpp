@@ -8,12 +8,21 @@
 namespace farfence::client {
 namespace {
 
-// The address space owns a request that waits for no event. Its end then takes two RCU grace periods.
+// The end of the address space then takes two RCU grace periods.
+bool make_room_for_polls(aio_context_t& context) {
+  return context != 0 || sys(SYS_io_setup, 1, &context) == 0;  // The kernel rounds that up to a page of them.
+}
+
+// The address space owns a request that waits for no event. It would end at once if the daemon had yet to set
+// the userfaultfd up.
 bool tie_by_poll(int file, aio_context_t& context) {
   const iocb request{.aio_lio_opcode = IOCB_CMD_POLL, .aio_fildes = static_cast<uint32_t>(file)};
   const iocb* const requests = &request;
-  if (context == 0) sys(SYS_io_setup, 1, &context);  // The kernel rounds that up to a page of them.
-  return sys(SYS_io_submit, context, 1, &requests) == 1;
+  return make_room_for_polls(context) && sys(SYS_io_submit, context, 1, &requests) == 1;
+}
+
+bool may_poll() {
+  return sys(SYS_io_setup, 1, nullptr) == -EFAULT && sys(SYS_io_submit, 0, 0, nullptr) == -EINVAL;
 }
 
 // The process that attached. Its children of fork inherit this.
@@ -31,13 +40,14 @@ void MemoryTie::start_with(std::span<const int> userfaultfds) {
 }
 
 // Many machines forbid io_uring, and a foreign filter may kill a program that tries it. Any user can use up
-// the machine's AIO requests, so one is taken now. But it slows the process's end, so a child of fork waits
-// until data is about to leave.
+// the machine's AIO requests, so their room is taken now. But that slows the process's end, so a child of
+// fork waits until data is about to leave.
 MaybeFailure MemoryTie::open(uint32_t own_filters, bool more_to_come) {
   if (own_status_number("\nSeccomp_filters:") == own_filters) tie_by_ring(more_to_come);
   if (founder == 0) founder = sys(SYS_getpid);
-  const bool can_wait = founder != sys(SYS_getpid) && !needed_;
-  if (can_wait || tie_rest()) return std::nullopt;
+  if (is_by_ring()) return std::nullopt;
+  const bool is_child = founder != sys(SYS_getpid);
+  if (needed_ ? holds() : may_poll() && (is_child || make_room_for_polls(context_))) return std::nullopt;
   return Failure{FARFENCE_ERROR_SYSTEM,
                  Message({"without io_uring, or under a seccomp filter, paging needs io_setup and io_submit, "
                           "which are refused: allow them, or raise fs.aio-max-nr if that is used up"})};
@@ -75,10 +85,6 @@ bool MemoryTie::add(int userfaultfd) {
 
 bool MemoryTie::holds() {
   if (!needed_) needed_ = true;
-  return tie_rest();
-}
-
-bool MemoryTie::tie_rest() {
   if (tied_ == count_) return true;
   while (tying_.exchange(true)) sys(SYS_sched_yield);
   while (tied_ < count_ && tie_by_poll(files_[tied_], context_)) ++tied_;

@@ -28,7 +28,6 @@ class MemoryTie {
 
  private:
   void tie_by_ring(bool more_to_come);
-  bool tie_rest();
 
   std::array<int, channel::kStripes> files_{};
   uint32_t count_ = 0;
