@@ -22,6 +22,8 @@ A model then ran the real programs in a QEMU guest, with donors outside, saved i
 All but the last were judged on paper. [The protocol](../docs/protocol.md#histories) has its rules. A number alone would not do, since the second run's catch up, as the lanes' counters did. The count of answers cannot catch up, because that run gets none.
 
 The donor only drops the request, and tells the latest step that it took. The host gives the verdict, since it alone knows what it has sent. So no repeated, delayed or misdirected datagram can stop an innocent daemon, and nor can a donor that was itself set back.
+Our first version did stop one. It named each history by the hash that tables use for an address, which adds the port to the IP address. Another model reached one donor at two addresses with the same sum, as a container's published port gives, and the host took itself for a clone. The name is now derived from the whole address under a key.
+
 The daemon marks its state before it exits. Otherwise its successor would have a higher incarnation, and displace the first run.
 
 If both runs go on from the same instant, each can be ahead at another donor, and both stop. [Restarts can hide the second run](bugs/restarted-donors-serve-a-snapshot.md).
@@ -43,4 +45,4 @@ Speed was [measured](../docs/performance.md#what-061s-fixes-cost) only together 
 
 ## Tests
 
-`tests/faults/hosts/test_snapshots.py`, `src/net/history_test.cpp`, and `AVersionThatACloneRepeatsShowsNothingOfThePages`.
+`tests/faults/hosts/test_snapshots.py`, `src/net/history_test.cpp`, `test_a_host_is_no_clone_for_reaching_a_donor_at_two_addresses`, and `AVersionThatACloneRepeatsShowsNothingOfThePages`.

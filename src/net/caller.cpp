@@ -109,8 +109,12 @@ class UdpCaller final : public Caller {
 
   Peer& peer_at(Address listener) {
     const std::scoped_lock lock(mutex_);
-    const uint64_t history = on_other_run_ ? absl::HashOf(life_, listener) | 1 : 0;
-    return peers_.try_emplace(listener, keys_, history).first->second;
+    return peers_.try_emplace(listener, keys_, on_other_run_ ? history_with(listener) : 0).first->second;
+  }
+  // A clone works out the same name, even for a listener that it meets later. No two addresses may share one,
+  // since they could be one listener's.
+  [[nodiscard]] uint64_t history_with(Address listener) const {
+    return std::bit_cast<std::array<uint64_t, 4>>(derive_key(life_, "history", {bytes_of(listener)}))[0] | 1;
   }
 
   void report_other_run(Address listener) const { on_other_run_(listener); }
@@ -132,7 +136,7 @@ class UdpCaller final : public Caller {
   const std::shared_ptr<InjectedLink> link_;
   const std::shared_ptr<LinkGauge> gauge_;
   const std::function<void(Address)> on_other_run_;
-  const uint64_t life_ = random_value<uint64_t>();
+  const Key life_ = random_value<Key>();
   mutable std::mutex mutex_;
   std::map<Address, Peer> peers_;
   std::vector<Seat> free_seats_;

@@ -28,9 +28,8 @@ struct Handshake {
   Tag cookie{};           // Lets the listener know its own challenge again, and where it sent it.
   // proof, welcome
   Tag confirmation{};
-  // hello
-  uint64_t history =
-      0;  // The same in all sessions whose steps go on from each other. Zero if they have none.
+  // hello: the same in all sessions whose steps go on from each other. Zero if they have none.
+  uint64_t history = 0;
 };
 
 inline Bytes known_part_of(const Handshake& body) { return bytes_of(body).first(body.known_bytes); }

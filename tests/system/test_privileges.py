@@ -15,6 +15,7 @@ START_A_THREAD = "import threading, time; threading.Thread(target=time.sleep, ar
 DROP_ROOT = "os.setgroups([]); os.setgid(4101); os.setuid(4101)"
 DROP_CAPABILITIES = "assert libc.capset((ctypes.c_uint32 * 2)(0x20080522, 0), (ctypes.c_uint32 * 6)()) == 0"
 KEEP_CAPABILITIES = "libc.prctl(8, 1, 0, 0, 0); "
+PF_EXITING = 4
 CHANGES = {
     "setuid": DROP_ROOT,
     "beside a thread": START_A_THREAD + DROP_ROOT,
@@ -28,10 +29,12 @@ CHANGES = {
 
 
 def privileges(pid):
-    """Of each thread."""
+    """Of each thread that can still run an instruction. One that has been joined is listed for a moment more."""
     fields = ("Uid:", "Gid:", "Groups:", "CapPrm:", "CapEff:", "CapAmb:")
+    exiting = {thread for thread, stat in of_each_thread(pid, "stat").items()
+               if int(stat.rpartition(")")[2].split()[6]) & PF_EXITING}
     return {tuple(line for line in status.splitlines() if line.startswith(fields))
-            for status in of_each_thread(pid, "status").values()}
+            for thread, status in of_each_thread(pid, "status").items() if thread not in exiting}
 
 
 def start(cluster, prefix, change):

@@ -40,6 +40,19 @@ def test_a_donor_that_was_met_at_a_forwarded_address_takes_repairs(own_network, 
     job.do("write", "read")
 
 
+def test_a_host_is_no_clone_for_reaching_a_donor_at_two_addresses(make_rig):
+    """As through a container's published port. The sums of address and port are equal."""
+    rig = make_rig()
+    rig.recorder().do("work")
+    execute(["nft", "table ip service { chain output { type nat hook output priority -100;",
+             f"ip daddr {rig.ip('donor0')} udp dport 7401 dnat to {rig.address('donor1')}; }}; }}"])
+    rig.configure("host0", seeds=[f"{rig.ip('donor0')}:7401"])
+    rig.restart("host0")
+    assert not holds_within(3, lambda: "is a clone" in rig.logs()["host0"])
+    rig.await_progress()
+    rig.verify()
+
+
 @pytest.mark.known_bug("two-uplinks-break-a-mixed-fleet", shows="healthy donors are blamed", depends_on_timing=True)
 def test_a_host_whose_flows_to_the_other_family_leave_from_two_addresses(own_network, make_cluster):
     """Rules by port stand in for a route with two next hops."""
