@@ -21,3 +21,13 @@ Finishing the second sending would have kept the slot from its program's next wr
 - **In the test,** a donor took 0.02 to 0.8 s to load, and was killed every 0.3 s on average. So some never answered for 7 s, two were down together, and the other two had no room. That refusal is right.
   The test still kills the same donors after the same pauses, also as they start. But it lets the host see one that it has not looked at for a second.
   That is gentler, so a second case never waits, as before, and is judged on everything but refusals.
+
+## Tests that were close to their limits
+
+These were looped on two to eight cores, beside compilers or busy loops.
+
+- **The two tests of firewalled donors** take 37 s of 40 because the host's own deadline is 37 s. With twelve fleets and ten busy loops on two cores, the waits were 37.01 to 37.16 s.
+  But [a donor's short silence started a fork's clock again](bugs/returning-donors-prolong-a-fork.md), and load can cause such a silence.
+- **The test of many pinned pages** failed 3 of 10 times, always because its program had not filled its memory in 60 s. That takes about 15 s of processor time, and the threads spent five times as long waiting for a core.
+  The test now has a larger share of the cores. Side by side, once, it took 30 s with that and 40 s without.
+- **The test of `sort`** failed on Debian 13, whose `sort` takes a second buffer for a file of size zero. The test had it read `/proc/self/status`, and now reads that from outside.

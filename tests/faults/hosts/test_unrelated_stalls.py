@@ -94,7 +94,7 @@ def test_a_daemon_aborts_while_its_log_is_stuck(unread_pipe, own_network, make_c
     assert rig.await_exit("host0") == -signal.SIGABRT
 
 
-def test_a_fault_does_not_wait_while_every_pinned_page_is_tried_again(make_rig):
+def test_a_fault_does_not_wait_while_every_pinned_page_is_tried_again(larger_share, make_rig):
     rig = make_rig(donor_mib=3072, cache="2304M", unbacked=True)
     stopwatch = start_stopwatch(rig, 256, pinned_mib=2112, limit="2048M")
     time.sleep(8)
