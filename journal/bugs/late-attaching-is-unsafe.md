@@ -1,4 +1,4 @@
-# Late attaching went wrong in handlers, sandboxes and children of `vfork`
+# Late attaching went wrong in handlers, sandboxes and children of `vfork` (partly open)
 
 **Found by** a model that tested 0.6.0.
 
@@ -17,6 +17,6 @@
 
 **Cause.** The rule for attaching lay in several places, and each took something for granted that holds only at a program's start.
 
-**Cost.** Two more system calls for each memory call of a small process. `farfence run` tries only the calls that paging needs later. A filter that forbids one of attaching itself, such as `seccomp`, still stops the program only when it grows.
+**Cost.** Two more system calls for each memory call of a small process. `farfence run` tries only the calls that paging needs later. A filter that forbids one of attaching itself, such as `seccomp`, still stops the program only when it grows. Its test is expected to fail.
 
 **Test.** `Small.*` and the other tests in `tests/programs/behaviour/test_small_processes.py`, and `test_a_filter_that_would_kill_later_kills_at_the_start`.

@@ -1,4 +1,4 @@
-# One stuck key file made every scrape time out
+# One stuck key file made every scrape time out (open for stopping)
 
 **Found by:** A model, testing the unchanged programs.
 
@@ -10,4 +10,4 @@
 
 **Cost.** Two short threads for each status. A node whose status takes over 3 s is down for that scrape. Such a daemon still does not stop in order until the file opens.
 
-**Tests.** `tests/faults/reports/test_stuck_files.py`, where a FIFO stands in for the file.
+**Tests.** `tests/faults/reports/test_stuck_files.py`, where a FIFO stands in for the file. `test_such_a_donor_stops_in_order` is expected to fail.

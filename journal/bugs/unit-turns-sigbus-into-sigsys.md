@@ -1,4 +1,4 @@
-# Under the manual's unit, a refused write killed by `SIGSYS`
+# Under the manual's unit, a refused write killed by `SIGSYS` (its fix can lose a message)
 
 **Found by** a model that tested 0.6.0. The program's handler never ran, and nothing was printed. The daemon's kill for too many pinned pages ended in the same way.
 
@@ -9,4 +9,4 @@ Adding the call to the manual would have left existing units as they were, and a
 
 **Cost.** Under a foreign filter, a thread that cannot take the signal prints nothing. That is so if it blocks `SIGBUS`, or is inside a system call. The host's log still has the reason.
 
-**Tests.** Those of the manual's unit in `tests/programs/behaviour/test_failed_accesses.py`.
+**Tests.** Those of the manual's unit in `tests/programs/behaviour/test_failed_accesses.py`. The one in which every thread blocks `SIGBUS` is expected to fail. Under a filter that allows `pidfd_getfd`, 0.6.0 printed that reason.

@@ -1,13 +1,17 @@
 """A node whose key file does not open hides nothing of itself, or of the others. A FIFO stands in for that file."""
 
 import os
+import signal
 import urllib.request
+
+import pytest
 
 from local_cluster import FARFENCE, wait_until
 from record import PATIENCE
 
 
-def test_the_metrics_come_beside_a_stuck_key_file(make_rig):
+@pytest.fixture
+def rig(make_rig):
     rig = make_rig(donors=3)
     key = rig.dir / "own.key"
     os.link(rig.dir / "key", key)
@@ -16,6 +20,14 @@ def test_the_metrics_come_beside_a_stuck_key_file(make_rig):
     rig.revive("donor0")
     os.mkfifo(rig.dir / "fifo")
     os.rename(rig.dir / "fifo", key)
+    return rig
+
+
+def await_report_of_it(rig):
+    rig.wait_for(lambda status: "own.key does not end" in rig.entry(status, "donor0").get("cluster_keys_error", ""))
+
+
+def test_the_metrics_come_beside_a_stuck_key_file(rig):
     url = rig.spawn([FARFENCE, "metrics", *rig._fleet_flags()]).stdout.readline().split()[-1]
 
     def reports_it():
@@ -24,4 +36,15 @@ def test_the_metrics_come_beside_a_stuck_key_file(make_rig):
         return 'farfence_donor_up{donor="donor0"} 1' in text and 'code="KEYS_DIFFER"' in text
 
     wait_until(reports_it, PATIENCE)
-    rig.wait_for(lambda status: "own.key does not end" in rig.entry(status, "donor0").get("cluster_keys_error", ""))
+    await_report_of_it(rig)
+
+
+@pytest.mark.known_bug("stuck-key-file-blinds-monitoring", shows="for it to stop", depends_on_timing=True)
+def test_such_a_donor_stops_in_order(rig):
+    await_report_of_it(rig)
+    os.kill(rig.pid("donor0"), signal.SIGTERM)
+    try:
+        wait_until(lambda: rig.daemon("donor0").poll() == 0, 3, what="it to stop")
+    finally:
+        rig.daemon("donor0").kill()
+        rig.await_exit("donor0")

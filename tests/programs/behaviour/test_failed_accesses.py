@@ -41,7 +41,8 @@ def read_after_a_loss(pair, commands):
 
 
 def assert_ended(result, status, *reasons):
-    assert result[:2] == (-status, "") and all(reason in result[2] for reason in reasons), result
+    assert result[:2] == (-status, ""), result
+    assert all(reason in result[2] for reason in reasons), f"a reason is missing from {result[2]!r}"
 
 
 @pytest.mark.parametrize("alone", [False, True], ids=["in a run", "with the library alone"])
@@ -68,9 +69,11 @@ def test_a_handler_may_skip_an_access_to_a_truncated_file(cluster):
     assert cluster.run([HANDLER, "skip", "file"]).stdout == "went on\n"
 
 
-def test_in_the_manuals_unit_the_daemons_kill_gives_its_reason(cluster):
-    pinner = """import ctypes, mmap, signal, threading, time
-threading.Thread(target=time.sleep, args=[99], daemon=True).start()
+@pytest.mark.parametrize("other_threads", [
+    1, pytest.param(0, marks=pytest.mark.known_bug("unit-turns-sigbus-into-sigsys", shows="a reason is missing"))])
+def test_in_the_manuals_unit_the_daemons_kill_gives_its_reason(cluster, other_threads):
+    pinner = f"""import ctypes, mmap, signal, threading, time
+for _ in range({other_threads}): threading.Thread(target=time.sleep, args=[99], daemon=True).start()
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGBUS])
 block = mmap.mmap(-1, 128 << 20, mmap.MAP_PRIVATE)
 start = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(block)))

@@ -14,7 +14,7 @@ from machines import KILL, MBIND, PROCESS_MADVISE, after, faking
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 SWEEPER = BUILD / "tests/programs/sweeper"
-POLL, LSEEK, SCHED_YIELD, NANOSLEEP = 7, 8, 24, 35
+POLL, LSEEK, SCHED_YIELD, NANOSLEEP, SECCOMP = 7, 8, 24, 35, 317
 # It may still read the checkout.
 AS_NOBODY = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups", "--inh-caps=+dac_override",
              "--ambient-caps=+dac_override"]
@@ -84,3 +84,9 @@ def test_a_filter_that_would_kill_later_kills_at_the_start(filtered_run):
 def test_one_that_fails_a_needed_call_has_it_named(filtered_run):
     result = execute([*filtered_run(faking(NANOSLEEP, error=errno.EPERM)), "true"], check=False)
     assert result.returncode != 0 and "nanosleep is forbidden" in result.stderr
+
+
+@pytest.mark.known_bug("late-attaching-is-unsafe", shows="it was let start")
+def test_so_does_one_that_fails_a_call_of_attaching(cluster):
+    result = execute([*faking(SECCOMP, error=errno.EPERM), *cluster.prefix(), "true"], check=False)
+    assert result.returncode != 0, "it was let start"

@@ -188,3 +188,17 @@ def test_a_break_beside_the_executable_is_refused_with_the_remedy(cluster, tmp_p
     result = cluster.run([program], attach=attach, check=False)
     assert result.returncode == 7 and "--heap local" in result.stderr
     cluster.run([program], heap="local")
+
+
+@pytest.mark.known_bug("small-processes-heap-stays-local", shows="it is local")
+def test_an_early_mapping_that_was_once_protected_grows_into_far_memory(cluster, tmp_path):
+    program = compile_c(tmp_path / "grower", """
+        #define _GNU_SOURCE
+        #include <sys/mman.h>
+        int main(void) {
+          void* early = mmap(0, 1 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+          mprotect(early, 1 << 20, PROT_READ);
+          mprotect(early, 1 << 20, PROT_READ | PROT_WRITE);
+          return mremap(early, 1 << 20, 256 << 20, MREMAP_MAYMOVE) == MAP_FAILED ? 7 : 0;
+        }""")
+    assert cluster.run([program], commit_limit="64M", check=False).returncode == 7, "it is local"
