@@ -369,6 +369,7 @@ class UdpCallerPort final : public CallerPort, Gate {
     }
     for (auto& [address, route] : seat_.by_address) {
       if (route->step_token != envelope.token) continue;
+      flows_->on_answer(route->main_flow, inbox_.socket());
       if (route->peer.advance(piece)) send_step(*route);
       join_session(*route);
     }

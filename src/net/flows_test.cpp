@@ -62,6 +62,21 @@ TEST_P(SilentListener, ThatWasOnlySlowIsHeardAndAskedAsBefore) {
   EXPECT_EQ(ask(), home());
 }
 
+TEST_P(SilentListener, ThatIsSlowToShakeHandsIsAskedFromHome) {
+  EchoServer slow;
+  for (int tries = 0; tries < 5; ++tries) {
+    client_.port->send(slow.address(), GetParam(), make_message(8), {});
+    std::this_thread::sleep_for(70ms);
+  }
+  ASSERT_TRUE(eventually([&] {
+    client_.port->send(slow.address(), GetParam(), make_message(8), {});
+    slow.serve();
+    client_.collect();
+    return !slow.heard.empty();
+  }));
+  EXPECT_EQ(slow.heard.front().path.to.port, home());
+}
+
 INSTANTIATE_TEST_SUITE_P(EveryClass, SilentListener,
                          testing::Values(Traffic::urgent, Traffic::bulk, Traffic::batch, Traffic::control));
 
