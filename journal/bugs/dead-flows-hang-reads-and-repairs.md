@@ -7,6 +7,7 @@
 **Fix.** One rule for every class and for handshakes: a flow that goes unanswered moves to a socket of its own, and then to another, at gaps that grow by a quarter. Other flows stay where they are, so no sign of life is needed.
 The first socket stays open, so a slow listener's answers still arrive, and bring the flow back.
 At first a handshake's answers did not. Another model showed that status then called every node down over a round trip of 320 ms.
+It also showed that a flow never came back behind a firewall that passed no new ones. So every third try now takes the first socket.
 
 **Rejected,** on paper. Changing the shared socket's number for any class, with no sign of life. One dead donor would then keep costing the answers of all others. And with 40 donors and half the flows dead, no number suits them all.
 

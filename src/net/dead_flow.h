@@ -19,9 +19,12 @@ class DeadFlow {
     }
     if (++unanswered_ < kUnansweredForProof) return false;
     unanswered_ = 2;
+    ++changes_;
     gap_ = std::min(gap_ * 5 / 4, kLongestGap);  // In the end a flow outlasts any queue.
     return true;
   }
+  // Every third try is the first flow's again, since a full firewall passes no new one.
+  [[nodiscard]] bool is_turn_of_home() const { return changes_ % 3 == 0; }
 
  private:
   // From the second on, requests are counted a gap apart, so that neither a burst nor a pause proves
@@ -30,6 +33,7 @@ class DeadFlow {
   static constexpr Duration kLongestGap = 3s;
 
   unsigned unanswered_ = 0;
+  unsigned changes_ = 0;
   Instant counted_at_{};
   Duration gap_ = 60ms;
 };

@@ -45,13 +45,14 @@ Flows::~Flows() {
 void Flows::on_request(Flow& flow, Ip to) {
   if (home_.reach(to)) detoured_.empty() ? wait_on(home_.fd()) : watch(waited_, home_);
   flow.was_used = true;
-  if (flow.doubt.on_request()) take_detour(flow, to);
+  if (!flow.doubt.on_request()) return;
+  flow.is_away = false;
+  if (!flow.doubt.is_turn_of_home()) take_detour(flow, to);
 }
 
 // If something is short, the flow stays at home until its next try. So flows take turns at scarce detours.
 void Flows::take_detour(Flow& flow, Ip to) {
   if (detours_are_scarce()) {
-    flow.is_away = false;
     if (flow.detour) flow.review_at = {};
     return;
   }

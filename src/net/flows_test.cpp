@@ -24,11 +24,14 @@ class SilentListener : public testing::TestWithParam<Traffic> {
   }
 
   [[nodiscard]] uint32_t home() const { return silent_.heard.front().path.to.port; }
-  bool ask_until_a_detour() {
+  bool ask_until(const auto& wanted) {
     return eventually([&] {
       std::this_thread::sleep_for(10ms);
-      return ask() != home();
+      return wanted(ask());
     });
+  }
+  bool ask_until_a_detour() {
+    return ask_until([&](uint32_t port) { return port != home(); });
   }
 
   EchoServer silent_;
@@ -60,6 +63,11 @@ TEST_P(SilentListener, ThatWasOnlySlowIsHeardAndAskedAsBefore) {
   client_.collect();
   EXPECT_EQ(client_.replies.back(), make_message(16));
   EXPECT_EQ(ask(), home());
+}
+
+TEST_P(SilentListener, IsAskedFromHomeAgain) {
+  ASSERT_TRUE(ask_until_a_detour());
+  EXPECT_TRUE(ask_until([&](uint32_t port) { return port == home(); }));
 }
 
 TEST_P(SilentListener, ThatIsSlowToShakeHandsIsAskedFromHome) {
