@@ -14,10 +14,10 @@ std::atomic<size_t> detours_in_process = 0;
 
 // A host that is cut off wants one for every flow of every port. The machine's port numbers and the daemon's
 // descriptors must not run out.
-bool detours_are_scarce() {
+size_t most_detours() {
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
-  return detours_in_process >= std::min<rlim_t>(1024, files.rlim_cur / 8);
+  return std::min<rlim_t>(1024, files.rlim_cur / 8);
 }
 
 bool watch(const Fd& set, UdpSocket& socket) {
@@ -50,12 +50,15 @@ void Flows::on_request(Flow& flow, Ip to) {
   if (!flow.doubt.is_turn_of_home()) take_detour(flow, to);
 }
 
-// If something is short, the flow stays at home until its next try. So flows take turns at scarce detours.
+// If something is short, the flow stays at home until its next try. Half of the detours are for flows that
+// have been refused one, a quarter for those that have been refused twice, and so on. So flows take turns.
 void Flows::take_detour(Flow& flow, Ip to) {
-  if (detours_are_scarce()) {
+  if (const size_t most = most_detours(); detours_in_process + (most / 2 >> flow.refusals) >= most) {
     if (flow.detour) flow.review_at = {};
+    flow.refusals = flow.detour ? 0 : std::min(flow.refusals + 1, 10);
     return;
   }
+  flow.refusals = 0;
   auto socket = UdpSocket::bind({home_.address().ip, 0});
   if (!socket) return;
   socket->reach(to);
@@ -78,7 +81,7 @@ const UdpSocket* Flows::readable_detour() {
 }
 
 bool Flows::review(Flow& flow, Instant now) {
-  if (!std::exchange(flow.was_used, false) || detours_are_scarce()) flow.is_away = false;
+  if (!std::exchange(flow.was_used, false) || detours_in_process >= most_detours()) flow.is_away = false;
   flow.review_at = flow.is_away ? now + kBetweenReviews : kNever;
   if (flow.is_away) return true;
   flow.detour.reset();

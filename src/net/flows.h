@@ -21,6 +21,7 @@ struct Flow {
   std::optional<UdpSocket> detour;
   bool is_away = false;        // Otherwise a detour only waits for late answers.
   bool was_used = false;       // Since the last review.
+  int refusals = 0;            // Of a detour, since it last had one.
   Instant review_at = kNever;  // Of the detour.
 };
 

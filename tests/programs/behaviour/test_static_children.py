@@ -75,7 +75,7 @@ def test_its_dynamic_child_is_paged_and_may_have_static_children_again(cluster, 
 def static_program(directory, body):
     headers = "#include <errno.h>\n#include <signal.h>\n#include <unistd.h>\n"
     source = f"{headers}int main(int argc, char** argv) {{ {body} }}"
-    execute(["gcc", "-static", "-xc", "-", "-o", directory / "static"], input=source)
+    execute(["gcc", "-static", "-D_GNU_SOURCE", "-xc", "-", "-o", directory / "static"], input=source)
     return directory / "static"
 
 
