@@ -42,7 +42,7 @@ def test_a_run_lasts_though_its_service_detaches_while_the_daemon_is_down(rig):
     assert terms_of(rig, "service")[:2] == (16, 20), "the run went back to its first terms"
 
 
-@pytest.mark.known_bug("namesake-takes-a-detached-services-reservation", shows="it got only")
+@pytest.mark.known_bug("namesake-takes-a-detached-services-reservation", shows="it got only", depends_on_timing=True)
 def test_a_detached_service_keeps_its_configured_reservation_from_a_younger_namesake(make_rig):
     rig = make_rig(cache="128M", reservations="graph=96M")
     service = Actor(rig, "graph", "fill 12")

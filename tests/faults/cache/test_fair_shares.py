@@ -28,7 +28,7 @@ def test_a_service_that_writes_as_fast_as_its_link_allows_makes_room_for_another
     assert "CACHE_HELD" not in problems(rig), "the writer is taken for stopped"
 
 
-@pytest.mark.known_bug("stopped-run-starves-the-next", shows="it got only")
+@pytest.mark.known_bug("stopped-run-starves-the-next", shows="it got only", depends_on_timing=True)
 @pytest.mark.parametrize("kind", [Actor, Service], ids=["jobs", "services"])
 def test_a_run_gets_its_share_beside_a_stopped_one_of_its_own_class(rig, kind):
     first = kind(rig, "first", "fill 100", "thread; repeat; read-any")
@@ -38,7 +38,7 @@ def test_a_run_gets_its_share_beside_a_stopped_one_of_its_own_class(rig, kind):
     assert_comes_to(second.mib, 14, patience=6)
 
 
-@pytest.mark.known_bug("sleeping-workers-take-a-neighbours-share", shows="it kept only")
+@pytest.mark.known_bug("sleeping-workers-take-a-neighbours-share", shows="it kept only", depends_on_timing=True)
 def test_a_jobs_sleeping_workers_leave_a_service_its_share(make_rig):
     rig = make_rig(cache="16M")
     service = Service(rig, "service", "fill 7", SERVE, attach="at-once")
@@ -93,7 +93,7 @@ def test_the_quotas_of_48_steady_programs_settle(make_rig):
     programs = [(Actor if number % 3 else Service)(rig, f"p{number}", "fill 40", wait="sleep") for number in range(48)]
     for number, program in enumerate(programs):
         program.do(f"thread; repeat; read-any; read-any {6 + number % 6 * 4} 32; sleep 8000")
-    time.sleep(70)
+    time.sleep(70)  # For the quotas to settle.
     history = []
 
     def most_reversals():

@@ -52,7 +52,7 @@ def test_set_host_refuses_a_reservation_that_the_cgroup_cannot_hold(make_cgroup,
     assert terms_of(rig, "graph")[0] == 48, "it was granted more than the cgroup can hold"
 
 
-@pytest.mark.known_bug("headroom-is-not-lent-in-a-cgroup", shows="it kept only")
+@pytest.mark.known_bug("headroom-is-not-lent-in-a-cgroup", shows="it kept only", depends_on_timing=True)
 def test_headroom_that_is_not_in_use_costs_a_neighbour_nothing(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="512M"), make_cgroup(256)
     service = Service(rig, "service", "fill 170", "read", SERVE, cgroup=cgroup)
@@ -70,7 +70,7 @@ def test_a_service_keeps_its_pages_from_a_job_that_would_gain_little(make_cgroup
     assert_keeps(service.mib, 90, seconds=8)
 
 
-@pytest.mark.known_bug("stopped-run-starves-the-next", shows="it got only")
+@pytest.mark.known_bug("stopped-run-starves-the-next", shows="it got only", depends_on_timing=True)
 def test_a_service_gets_its_share_beside_a_stopped_job_with_no_memory_to_spare(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="512M"), make_cgroup(128)
     job = Actor(rig, "job", "fill 160", "thread; repeat; read-any", cgroup=cgroup)

@@ -89,6 +89,7 @@ def multiply_owner(path):
 def test_a_new_host_joins_after_thousands_have_been_shut_down_for_good(make_rig):
     """Really replacing so many takes minutes, so what one has left in the stores is multiplied."""
     rig = make_rig(donors=2, donor_mib=64)
+    rig._stop_sampling()  # One status takes a minute with so many silent hosts.
     rig.kill("host0", signal_number=signal.SIGUSR1)
     rig.kill(*rig.donors, signal_number=signal.SIGTERM)
     for donor in rig.donors:

@@ -27,7 +27,7 @@ def assert_on_course(rig, watch):
         assert slow_spells < 2, f"at this pace the repair takes {needed:.0f} s"
 
 
-@pytest.mark.known_bug("repair-that-needs-moves-crawls", shows="at this pace the repair takes")
+@pytest.mark.known_bug("repair-that-needs-moves-crawls", shows="at this pace the repair takes", depends_on_timing=True)
 def test_a_repair_that_needs_moves_is_on_course_for_ten_minutes(make_rig):
     rig = make_rig(donors=6, domains="abcabc", donor_mib=186 << 10, unbacked=True)
     for _ in range(3):

@@ -10,7 +10,7 @@ from fleets import assert_repaired, reboot_slowly, slow_down_donors
 from hosts.test_reboots import command_to_free_boots
 
 
-@pytest.mark.known_bug("rebooted-donor-stays-empty", shows="have yet to move back")
+@pytest.mark.known_bug("rebooted-donor-stays-empty", shows="have yet to move back", depends_on_timing=True)
 def test_a_rebooted_donor_is_filled_again_in_a_full_fleet_with_groups(make_rig):
     rig = make_rig(**FOUR_RACKS, donor_mib=256, cache="256M")
     await_memory(rig)
@@ -109,7 +109,7 @@ def test_a_small_fork_finds_room_though_most_pairs_of_donors_are_crowded(make_ri
         rig.wait_for(lambda status: status["committed_bytes"] == 0)
 
 
-@pytest.mark.known_bug("draining-donor-takes-no-repair", shows="have one copy")
+@pytest.mark.known_bug("draining-donor-takes-no-repair", shows="have one copy", depends_on_timing=True)
 def test_a_draining_donor_takes_the_copies_that_have_nowhere_else_to_go(make_rig):
     rig = make_rig(donors=3, donor_mib=256)
     job = Actor(rig, "job", "fill 64", "read", limit="4M")

@@ -6,7 +6,7 @@ import signal
 import pytest
 
 import store
-from actors import BLOCK, Actor, Service
+from actors import BLOCK, FLUSH, Actor, Service
 from fleets import assert_dwindles, assert_repaired, assert_shrinks_unless_refused, await_memory, holds_within, loads
 from fleets import lose, mib_of, reboot_slowly, slow_down_donors
 from runs import start_host
@@ -15,18 +15,18 @@ from runs import start_host
 def pool(rig, mib, workers, stride=8):
     """A parent whose pages are all clean, and its idle workers."""
     await_memory(rig)
-    return Actor(rig, "pool", f"fill {mib} {stride}", "read", "read", f"child {workers}", commit="touch", limit="2M")
+    return Actor(rig, "pool", f"fill {mib} {stride}", FLUSH, f"child {workers}", commit="touch", limit="2M")
 
 
 def once_forked(rig, mib):
-    return Service(rig, "service", f"fill {mib} 64", "protect 1", "helper", commit="touch", limit="1M")
+    return Service(rig, "service", f"fill {mib} 64", FLUSH, "helper", commit="touch", limit="1M")
 
 
 def assert_hold_at_most(rig, mib):
     assert holds_within(3, lambda: sum(loads(rig).values()) <= mib), f"donors hold over {mib} MiB: {loads(rig)}"
 
 
-@pytest.mark.known_bug("no-records-are-kept-for-repair", shows="have one copy")
+@pytest.mark.known_bug("no-records-are-kept-for-repair", shows="have one copy", depends_on_timing=True)
 def test_a_death_is_repaired_however_many_workers_were_granted(make_rig):
     rig = make_rig(donor_mib=256)
     parent = pool(rig, 128, 1)
@@ -36,7 +36,7 @@ def test_a_death_is_repaired_however_many_workers_were_granted(make_rig):
     parent.do("read")
 
 
-@pytest.mark.known_bug("repair-splits-shared-blocks", shows="have one copy")
+@pytest.mark.known_bug("repair-splits-shared-blocks", shows="have one copy", depends_on_timing=True)
 def test_a_death_is_repaired_after_the_parent_has_discarded_a_few_pages(make_rig):
     rig = make_rig(donor_mib=256)
     pool(rig, 96, 7).do("discard 4 4096")
@@ -44,7 +44,7 @@ def test_a_death_is_repaired_after_the_parent_has_discarded_a_few_pages(make_rig
     assert_repaired(rig)
 
 
-@pytest.mark.known_bug("repair-splits-shared-blocks", shows="donors hold over")
+@pytest.mark.known_bug("repair-splits-shared-blocks", shows="donors hold over", depends_on_timing=True)
 def test_mending_a_few_shared_pages_takes_no_room(make_rig):
     rig = make_rig(donor_mib=256)
     parent = pool(rig, 32, 4)

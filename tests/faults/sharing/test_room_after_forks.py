@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from actors import BLOCK, Actor, Service, assert_no_stall, fill_donors
+from actors import BLOCK, FLUSH, Actor, Service, assert_no_stall, fill_donors
 from fleets import holds_within, loads
 from local_cluster import MiB, wait_until
 
@@ -25,10 +25,10 @@ def test_all_the_room_of_a_busy_parents_child_is_counted(make_rig):
         rig.wait_for(lambda status: status["committed_bytes"] == 0)
 
 
-@pytest.mark.known_bug("detached-parent-yields-to-its-child", shows="told to write: SIGBUS")
+@pytest.mark.known_bug("detached-parent-yields-to-its-child", shows="told to write: SIGBUS", depends_on_timing=True)
 def test_a_parent_that_has_detached_still_comes_before_its_child(make_rig):
     rig = make_rig(donor_mib=128)
-    parent = Actor(rig, "parent", "fill 48", "read", commit="touch", limit="4M")
+    parent = Actor(rig, "parent", "fill 48", FLUSH, commit="touch", limit="4M")
     parent.detach()
     wait_until(lambda: len(rig.partitions()) == 1)
     parent.do("child")
@@ -44,7 +44,7 @@ def test_memory_that_was_cleared_keeps_its_room_through_a_fork(make_rig):
     owner.do("write", "read")
 
 
-@pytest.mark.known_bug("empty-blocks-keep-their-room", shows="stay committed")
+@pytest.mark.known_bug("empty-blocks-keep-their-room", shows="stay committed", depends_on_timing=True)
 def test_discarding_whole_blocks_returns_their_room_though_they_are_empty(rig):
     job = Actor(rig, "job", "fill 128 8", "discard 1024 1024", commit="touch")
     time.sleep(1)  # For the daemon to take note of those.
@@ -52,19 +52,20 @@ def test_discarding_whole_blocks_returns_their_room_though_they_are_empty(rig):
     assert holds_within(3, lambda: committed_mib(rig, "job") <= 8), f"{committed_mib(rig, 'job')} MiB stay committed"
 
 
-@pytest.mark.known_bug("process-limit-counts-a-shared-block-twice", shows="the child was killed")
+@pytest.mark.known_bug("process-limit-counts-a-shared-block-twice", shows="the child was killed",
+                       depends_on_timing=True)
 def test_a_parent_at_the_limit_for_a_process_may_rewrite_its_memory(make_rig):
     rig = make_rig(process_commit_limit="32M")
     parent = Actor(rig, "parent", "map 64", commit="touch", limit="4M")
     assert parent.ask("write") == "SIGBUS"
-    parent.do("read 24", "child", "write-page 2048")
+    parent.do(FLUSH, "child", "write-page 2048")
     assert not holds_within(1, lambda: parent.do("failed-children")), "the child was killed"
 
 
 @pytest.mark.known_bug("reads-unshare-blocks", shows="reads took", depends_on_timing=True)
 def test_a_service_that_only_reads_goes_on_sharing_its_blocks(make_rig):
     rig = make_rig(polling_cores=2)
-    service = Service(rig, "service", "fill 96", "read", "thread 2; pid", "child", commit="touch", limit="4M")
+    service = Service(rig, "service", "fill 96", FLUSH, "thread 2; pid", "child", commit="touch", limit="4M")
     before = committed_mib(rig, "service")
     service.do("thread; repeat; read-any", "thread; repeat; read-again")
     assert not holds_within(6, lambda: committed_mib(rig, "service") > before + 8), "reads took room"
@@ -72,8 +73,7 @@ def test_a_service_that_only_reads_goes_on_sharing_its_blocks(make_rig):
 
 @pytest.mark.known_bug("cut-refuses-a-rewrite", shows="the write did not wait: SIGBUS", depends_on_timing=True)
 def test_a_rewrite_waits_through_a_long_cut_though_the_program_once_forked(rig):
-    """A block is shared only if all its changes have gone out before the fork."""
-    job = Actor(rig, "job", "fill 32", "repeat 3; read", "sleep 200000", "helper", commit="touch", limit="4M")
+    job = Actor(rig, "job", "fill 32", FLUSH, "helper", commit="touch", limit="4M")
     wait_until(lambda: len(rig.partitions()) == 1)
     rig.cut(rig.hosts, rig.donors)
     answer = job.ask("write-page 2048", patience=105)  # Longer than any first write may wait.
@@ -107,7 +107,7 @@ def test_a_second_fork_ends_though_no_donor_takes_pages(make_rig):
 @pytest.mark.known_bug("children-are-killed-beside-room", shows="the child was killed", depends_on_timing=True)
 def test_a_parents_write_spares_its_child_if_moves_can_make_the_room(make_rig):
     rig = make_rig(donor_mib=8192, unbacked=True)
-    parent = Actor(rig, "parent", "fill 32", "read", "child", commit="touch", limit="4M")
+    parent = Actor(rig, "parent", "fill 32", FLUSH, "child", commit="touch", limit="4M")
     fill_donors(rig)
     rig.add_donor(8192)
     rig.await_health()
