@@ -319,9 +319,6 @@ struct Channel {
   alignas(kPartBytes) Mailbox mailbox;
   alignas(kPartBytes) Drops drops;
   alignas(kPartBytes) Holds holds;
-  // By the process, for a parent's fork_end: the kernel may write here without waiting for a fault, so no
-  // page here may be write-protected.
-  alignas(64) std::array<PageRange, 32> staying_at_fork;
   alignas(kPartBytes) Pause pause;
   alignas(kPartBytes) Removals removals;
   alignas(kPartBytes) Hints hints;
@@ -354,6 +351,9 @@ struct Channel {
   // with its parent's bits.
   alignas(kPageBytes) ExtentBits on_touch;
   alignas(kPageBytes) std::array<std::array<std::byte, kPageBytes>, kOutboxSlots> outbox;
+  // By the process, for a parent's fork_end: the kernel may write to the page without waiting for a fault, so
+  // it may not be write-protected.
+  alignas(kPageBytes) PageBits staying_at_fork;
 };
 
 // The file is sparse, and has this size in every release. Each end maps as much of it as it knows.

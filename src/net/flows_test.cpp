@@ -1,10 +1,11 @@
 #include <sys/resource.h>
 
 #include <filesystem>
-#include <map>
+#include <set>
 #include <thread>
 
 #include "net/test_cluster.h"
+#include "net/udp_socket.h"
 
 namespace farfence::net {
 namespace {
@@ -89,12 +90,11 @@ INSTANTIATE_TEST_SUITE_P(EveryClass, SilentListener,
                          testing::Values(Traffic::urgent, Traffic::bulk, Traffic::batch, Traffic::control));
 
 TEST(Detours, TakeAnEighthOfTheDescriptorsAtMostAndAllFlowsGetTheirTurn) {
-  EchoServer server;
-  std::array<TestCaller, 24> clients;
-  std::map<CallerId, Address> still_at_home;
-  for (TestCaller& client : clients) ASSERT_TRUE(client.call(server, make_message(8)));
-  for (const Heard& heard : server.heard) still_at_home[heard.caller] = heard.path.to;
-  server.echoes = false;
+  const UdpSocket silent = UdpSocket::bind({kLoopbackIp, 0}).value();  // A listener would answer probes.
+  struct Client : TestCaller {
+    std::set<Address> sent_from;
+  };
+  std::array<Client, 24> clients;
   const auto count_descriptors = [] {
     return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
   };
@@ -107,17 +107,14 @@ TEST(Detours, TakeAnEighthOfTheDescriptorsAtMostAndAllFlowsGetTheirTurn) {
   ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &few), 0);
   EXPECT_TRUE(eventually([&] {
     std::this_thread::sleep_for(10ms);
-    for (TestCaller& client : clients) {
-      client.port->send(server.address(), Traffic::urgent, make_message(8), {});
+    for (Client& client : clients) {
+      client.port->send(silent.address(), Traffic::urgent, make_message(8), {});
       client.collect();
+      std::array<std::byte, kPageBytes> datagram{};
+      for (Address from; !silent.receive(datagram, from).empty();) client.sent_from.insert(from);
     }
     most = std::max(most, count_descriptors());
-    server.serve();
-    for (const Heard& heard : std::exchange(server.heard, {})) {
-      if (still_at_home.contains(heard.caller) && still_at_home[heard.caller] != heard.path.to)
-        still_at_home.erase(heard.caller);
-    }
-    return still_at_home.empty();
+    return std::ranges::all_of(clients, [](const Client& client) { return client.sent_from.size() > 1; });
   }));
   setrlimit(RLIMIT_NOFILE, &usual);
   EXPECT_LE(most - before, 16);

@@ -41,9 +41,17 @@ static int is_protected(void* address) {
 }
 static void* lock(void* mutex) { return (void*)(long)pthread_mutex_lock(mutex); }
 int main(void) {
-  pthread_mutex_t* mutex = malloc(61 << 20);
+  alarm(120);
+  pthread_mutex_t* mutex = malloc(62 << 20);
   char* other = (char*)mutex + (1 << 20);
   pthread_mutexattr_t kind;
+  pthread_mutexattr_init(&kind);
+  pthread_mutexattr_setrobust(&kind, PTHREAD_MUTEX_ROBUST);
+  for (int index = 1; index <= 100; ++index) {  // Further pages that stay, on both sides of the others.
+    pthread_mutex_t* held = (void*)((char*)mutex + index * 8192 + index % 2 * (61 << 20));
+    pthread_mutex_init(held, &kind);
+    lock(held);
+  }
   pthread_mutexattr_init(&kind);
   pthread_mutexattr_setprotocol(&kind, PTHREAD_PRIO_INHERIT);
   pthread_mutex_init(mutex, &kind);
@@ -54,7 +62,7 @@ int main(void) {
     if (child > 0 && kill(child, SIGKILL) == 0) wait(0);
     memset(other, 1, 60 << 20);
     ++*(volatile char*)other;
-    if ((child = fork()) == 0) pause();
+    if ((child = fork()) == 0) close(1), pause();
   }
   printf("%d\\n", is_protected(mutex));
 }"""

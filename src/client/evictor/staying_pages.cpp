@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 
-#include "channel/channel.h"
 #include "client/os/message.h"
 #include "client/os/pages.h"
 
@@ -73,16 +72,12 @@ void let_page_go(Page page) {
   if (stays(page)) --*count_of(page);
 }
 
-StayingList::StayingList(std::span<PageRange> ranges) {
+StayingList::StayingList(channel::PageBits& list) {
   is_listed = 1;
-  std::ranges::fill(ranges, PageRange{});
-  auto last = ranges.begin();
   for (Page first = 0; first < kArenaPages; first += kTablePages) {
     if (count_of(first) == nullptr) continue;
     for (Page page = first; page < first + kTablePages; ++page) {
-      if (!stays(page)) continue;
-      if (last->count != 0 && last->end() != page && last + 1 != ranges.end()) ++last;
-      *last = covering(*last, {page, 1});
+      if (list.test(page) != stays(page)) list.set(page, !list.test(page));
     }
   }
 }

@@ -4,9 +4,7 @@
 // protected, and a dirty one leaves only by a move. In a child of fork, none of its parent's stay.
 #pragma once
 
-#include <span>
-
-#include "base/geometry.h"
+#include "channel/channel.h"
 
 namespace farfence::client {
 
@@ -14,11 +12,10 @@ namespace farfence::client {
 void make_page_stay(Page page);
 void let_page_go(Page page);
 
-// Lists the pages that stay, and while it lives no others begin to. The last range covers all that do not
-// fit. Used under the host link's mutex.
+// Lists the pages that stay, and while it lives no others begin to. Used under the host link's mutex.
 class StayingList {
  public:
-  explicit StayingList(std::span<PageRange> ranges);
+  explicit StayingList(channel::PageBits& list);
   ~StayingList();
   StayingList(const StayingList&) = delete;
 };

@@ -32,14 +32,11 @@ void ration_copies(Context& context) {
   const auto guard = [&] {
     table.inherited.guard_parent(context.channel, std::exchange(runs, {}), context.space);
   };
-  std::vector<PageRange> staying;
-  std::ranges::remove_copy(context.channel.staying_at_fork, std::back_inserter(staying), 0U,
-                           &PageRange::count);
   for (const Extent extent : context.map.open_extents()) {
     for (Page page = first_page_of(extent); table.holds_any(extent) && page < first_page_of(extent + 1);
          ++page) {
       const PageState state = table.state(page);
-      const bool stays = std::ranges::any_of(staying, [&](PageRange pages) { return pages.contains(page); });
+      const bool stays = context.channel.staying_at_fork.test(page);
       if (is_mapped_dirty(state) && !stays) append_resident(runs, page, /*dirty=*/true);
       if (stays || is_in_call(state) || state == PageState::moving) guard();
     }

@@ -44,6 +44,16 @@ def test_a_program_that_grows_just_after_it_has_entered(make_cgroup, make_rig):
     assert_no_kill(cgroup, job, "fill 160")
 
 
+@pytest.mark.known_bug("fork-after-growth-is-killed", **shows_a_kill)
+def test_a_program_that_forks_just_after_it_has_grown(make_cgroup, make_rig):
+    rig = make_rig(cache="1G", donor_mib=2048, unbacked=True)
+    for _ in range(3):
+        cgroup = make_cgroup(170)
+        job = Actor(rig, "job", "map 120", cgroup=cgroup)
+        time.sleep(1.5)
+        assert_no_kill(cgroup, job, "write; child; write")
+
+
 @pytest.mark.known_bug("unmounted-cgroups-are-guessed", **shows_a_kill)
 def test_a_program_in_the_cgroup_of_a_daemon_that_has_none_mounted(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="192M"), make_cgroup(320)

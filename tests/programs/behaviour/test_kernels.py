@@ -2,11 +2,12 @@
 
 import os
 import sys
+import time
 from pathlib import Path
 
 import pytest
 
-from local_cluster import BUILD, execute
+from local_cluster import BUILD, execute, of_each_thread
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
@@ -86,3 +87,26 @@ def test_direct_reads_from_nfs_arrive_in_pages_that_were_on_their_way_to_swap(sm
     assert line == "swept\n"
     execute(["ip", "address", "add", SERVER, "dev", "lo"])
     assert reader.stdout.readline() == "[True, True]\n", "a read was lost"
+
+
+TOUCHER = """import mmap
+memory = mmap.mmap(-1, 16 << 20, mmap.MAP_PRIVATE)
+print(flush=True)
+while True:
+    memory[::4096] = bytes([1]) * 4096
+    memory.madvise(mmap.MADV_DONTNEED)
+"""
+
+
+@pytest.mark.guest("6.12")
+@pytest.mark.known_bug("real-time-thread-stalls-writers", shows="the evictor waited", depends_on_timing=True)
+def test_pages_leave_beside_a_real_time_thread_that_never_sleeps(small_cluster):
+    toucher = [sys.executable, "-c", TOUCHER]
+    writer = small_cluster.start(["taskset", "-c", "0,1", *toucher], limit="2M")
+    assert writer.stdout.readline()
+    assert small_cluster.spawn(["taskset", "-c", "2", "chrt", "--fifo", "1", *toucher]).stdout.readline()
+    waits = 0
+    for _ in range(50):
+        time.sleep(0.1)
+        waits += any("lru_add_drain_all" in stack for stack in of_each_thread(writer.pid, "stack").values())
+    assert waits < 25, "the evictor waited for that core most of the time"
