@@ -51,7 +51,8 @@ def test_a_program_that_forks_just_after_it_has_grown(make_cgroup, make_rig):
         cgroup = make_cgroup(170)
         job = Actor(rig, "job", "map 120", cgroup=cgroup)
         time.sleep(1.5)
-        assert_no_kill(cgroup, job, "write; child; write")
+        job.do("write", "child")
+        assert_no_kill(cgroup, job, "write")
 
 
 @pytest.mark.known_bug("unmounted-cgroups-are-guessed", **shows_a_kill)

@@ -89,22 +89,29 @@ def test_direct_reads_from_nfs_arrive_in_pages_that_were_on_their_way_to_swap(sm
     assert reader.stdout.readline() == "[True, True]\n", "a read was lost"
 
 
-TOUCHER = """import mmap
+REWRITER = """import mmap
 memory = mmap.mmap(-1, 16 << 20, mmap.MAP_PRIVATE)
 print(flush=True)
 while True:
     memory[::4096] = bytes([1]) * 4096
-    memory.madvise(mmap.MADV_DONTNEED)
+"""
+POLLER = """import mmap, time
+memory = mmap.mmap(-1, 256 << 20, mmap.MAP_PRIVATE)
+memory.madvise(mmap.MADV_NOHUGEPAGE)
+print(flush=True)
+for page in range(0, len(memory), 4096):
+    memory[page], later = 1, time.monotonic() + 0.001
+    while time.monotonic() < later: pass
 """
 
 
 @pytest.mark.guest("6.12")
 @pytest.mark.known_bug("real-time-thread-stalls-writers", shows="the evictor waited", depends_on_timing=True)
 def test_pages_leave_beside_a_real_time_thread_that_never_sleeps(small_cluster):
-    toucher = [sys.executable, "-c", TOUCHER]
-    writer = small_cluster.start(["taskset", "-c", "0,1", *toucher], limit="2M")
+    writer = small_cluster.start(["taskset", "-c", "0,1", sys.executable, "-c", REWRITER], limit="2M")
     assert writer.stdout.readline()
-    assert small_cluster.spawn(["taskset", "-c", "2", "chrt", "--fifo", "1", *toucher]).stdout.readline()
+    poller = small_cluster.spawn(["taskset", "-c", "2", "chrt", "--fifo", "1", sys.executable, "-c", POLLER])
+    assert poller.stdout.readline()
     waits = 0
     for _ in range(50):
         time.sleep(0.1)
