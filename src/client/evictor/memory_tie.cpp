@@ -3,6 +3,7 @@
 #include <linux/io_uring.h>
 
 #include "base/geometry.h"
+#include "base/linux.h"
 #include "client/os/kernel_files.h"
 
 namespace farfence::client {
@@ -13,13 +14,15 @@ bool make_room_for_polls(aio_context_t& context) {
   return context != 0 || sys(SYS_io_setup, 1, &context) == 0;  // The kernel rounds that up to a page of them.
 }
 
-// The address space owns a request that waits for no event. It would end at once if the daemon had yet to set
-// the userfaultfd up.
+// The address space owns a request that waits for no event.
 bool tie_by_poll(int file, aio_context_t& context) {
   const iocb request{.aio_lio_opcode = IOCB_CMD_POLL, .aio_fildes = static_cast<uint32_t>(file)};
   const iocb* const requests = &request;
   return make_room_for_polls(context) && sys(SYS_io_submit, context, 1, &requests) == 1;
 }
+
+// Until the daemon has done that, a poll would end at once. No page can be on the userfaultfd either.
+bool is_enabled(int userfaultfd) { return sys(SYS_ioctl, userfaultfd, UFFDIO_WAKE, nullptr) != -EINVAL; }
 
 bool may_poll() {
   return sys(SYS_io_setup, 1, nullptr) == -EFAULT && sys(SYS_io_submit, 0, 0, nullptr) == -EINVAL;
@@ -33,7 +36,7 @@ constinit long founder = 0;
 void MemoryTie::start_with(std::span<const int> userfaultfds) {
   count_ = userfaultfds.size();
   for (size_t i = 0; i < files_.size(); ++i) files_[i] = i < count_ ? userfaultfds[i] : -1;
-  tied_ = 0;
+  untied_ = (uint64_t{1} << count_) - 1;
   tying_ = false;
   ring_ = -1;
   ring_page_ = context_ = 0;
@@ -64,7 +67,7 @@ void MemoryTie::tie_by_ring(bool more_to_come) {
     page = sys_mmap(0, kPageBytes, PROT_NONE, MAP_SHARED, static_cast<int>(ring), IORING_OFF_SQES);
   if (page > 0 && sys(SYS_madvise, page, kPageBytes, MADV_DONTFORK) == 0) {
     ring_page_ = page;
-    tied_ = count_;
+    untied_ = 0;
   }
   if (ring_page_ != 0 && more_to_come) {
     ring_ = ring;
@@ -77,19 +80,25 @@ bool MemoryTie::add(int userfaultfd) {
   if (ring_page_ != 0) {
     const io_uring_files_update update{.offset = count_, .fds = reinterpret_cast<uintptr_t>(&userfaultfd)};
     if (sys(SYS_io_uring_register, ring_, IORING_REGISTER_FILES_UPDATE, &update, 1) != 1) return false;
-    ++tied_;
   }
-  files_[count_++] = userfaultfd;
+  files_[count_] = userfaultfd;
+  if (ring_page_ == 0) untied_ |= channel::only(count_);
+  ++count_;
   return true;
 }
 
 bool MemoryTie::holds() {
   if (!needed_) needed_ = true;
-  if (tied_ == count_) return true;
+  if (untied_ == 0) return true;
   while (tying_.exchange(true)) sys(SYS_sched_yield);
-  while (tied_ < count_ && tie_by_poll(files_[tied_], context_)) ++tied_;
+  bool all_hold = true;
+  channel::for_each_stripe(untied_, [&](uint8_t index) {
+    if (!is_enabled(files_[index])) return;
+    all_hold = all_hold && tie_by_poll(files_[index], context_);
+    if (all_hold) untied_ &= ~channel::only(index);
+  });
   tying_ = false;
-  return tied_ == count_;
+  return all_hold;
 }
 
 void MemoryTie::close() const {

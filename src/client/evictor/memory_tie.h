@@ -31,7 +31,7 @@ class MemoryTie {
 
   std::array<int, channel::kStripes> files_{};
   uint32_t count_ = 0;
-  std::atomic<uint32_t> tied_ = 0;  // The first so many.
+  std::atomic<uint32_t> untied_ = 0;  // A bit for each of the files.
   std::atomic<bool> tying_ = false;
   long ring_ = -1;  // While more may come.
   uintptr_t ring_page_ = 0;

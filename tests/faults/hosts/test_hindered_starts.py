@@ -108,6 +108,15 @@ def test_a_folder_that_users_can_change_is_refused(rig, option, owner, mode):
     assert os.listdir(folder) == []
 
 
+def test_a_donor_makes_no_such_folder_whatever_its_umask(rig):
+    folder = rig.dir / "shared"
+    rig.wrap("donor0", ["sh", "-c", 'umask 0; exec "$0" "$@"'])
+    rig.configure("donor0", identity_dir=folder)
+    rig.restart("donor0")
+    wait_until(lambda: list(folder.glob("*")))
+    assert stat.S_IMODE(folder.stat().st_mode) == 0o755
+
+
 @pytest.mark.parametrize("programs_wait", [True, False])
 def test_a_user_who_takes_the_operators_port_stops_no_paging(rig, programs_wait):
     if programs_wait:
