@@ -15,6 +15,8 @@ from local_cluster import FARFENCE, MiB, wait_until
 from test_config import fleet  # noqa: F401
 from test_observing import get, start_exporter
 
+pytestmark = pytest.mark.at_once  # Small programs stand for paged ones here.
+
 
 @pytest.fixture
 def start_scraping(fleet):  # noqa: F811

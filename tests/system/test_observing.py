@@ -16,6 +16,8 @@ import pytest
 from holder import Holder
 from local_cluster import FARFENCE, ROOT, MiB, execute, wait_until
 
+pytestmark = pytest.mark.at_once  # Small programs stand for paged ones here.
+
 AWKWARD_NAME = 'a\x1b[2J\n"{x}\\ \u00e9'
 
 
