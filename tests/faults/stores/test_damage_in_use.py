@@ -112,6 +112,14 @@ def test_hosts_hear_at_once_of_a_cut_that_no_read_and_no_scrub_has_met(make_rig)
     await_finding(rig)
 
 
+@pytest.mark.known_bug("ok-to-stop-just-after-a-cut", shows="it said yes", depends_on_timing=True)
+def test_ok_to_stop_knows_of_a_cut_that_was_made_a_moment_ago(make_rig):
+    rig = make_rig(donors=3, donor_mib=128)
+    writer(rig, 0, "1 1")
+    os.truncate(rig.store("donor0"), store.place_of_body(0))
+    assert rig.cli("ok-to-stop", "donor1", check=False).returncode != 0 or rig.counter("pages_pulled"), "it said yes"
+
+
 @pytest.mark.parametrize("replaced", [False, True], ids=["deleted", "replaced by a backup"])
 def test_every_store_loses_its_name_in_use_and_is_whole_as_soon_as_it_has_it_again(pair, replaced):
     backups = {donor: pair.copy_store(donor) for donor in pair.donors}
