@@ -186,6 +186,7 @@ class EarlierStore : public testing::TestWithParam<std::string_view> {
   EarlierStore() { write_it(); }
   ~EarlierStore() override {
     std::filesystem::remove(path);
+    std::filesystem::remove(second_name_of(path));
     std::filesystem::remove(migration_draft_of(path));
   }
 

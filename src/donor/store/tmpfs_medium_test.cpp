@@ -16,7 +16,10 @@ constexpr size_t kLength = layout::bytes_for(kSlots);
 
 class MediumTest : public testing::Test {
  protected:
-  ~MediumTest() override { std::filesystem::remove(path); }
+  ~MediumTest() override {
+    std::filesystem::remove(path);
+    std::filesystem::remove(second_name_of(path));
+  }
 
   void open(const layout::Claim& claim = {}) {
     close();
