@@ -3,61 +3,57 @@
 #include <map>
 #include <mutex>
 #include <set>
-#include <utility>
 
 #include "wire/messages.h"
 
 namespace farfence::donor {
 
-// What each host last said of its extents in the whole fleet. When copies have been lost, this shows the room
-// that hosts will need, even while they are paused. Safe for any thread.
+// The extents that each host has in the whole fleet. When copies have been lost, this shows the room that
+// hosts will need, even while they are paused.
+//
+// Only a host can count them, and its last word may be its last for long. So that counts only as far as this
+// donor's own copies bear it out: it falls as they are freed, and lapses if there are none and the host is
+// away. A host that is away repairs nothing. Safe for any thread.
 class Demand {
  public:
   struct Extents {
     uint64_t committed = 0;
     uint64_t unsafe = 0;
     uint64_t thirds = 0;
-    wire::Holder largest;
+    uint64_t hosts_to_repair = 0;  // They have not said that all is safe since a store was last lost.
   };
 
-  // Returns the other hosts' totals.
-  Extents note(const CallerId& host, const wire::Heartbeat& beat) {
-    const std::lock_guard lock(mutex_);
-    Extents& known = hosts_[host];
-    if (beat.extents != wire::kNotCounted)
-      replace(host, known, {beat.extents, beat.unsafe_extents, beat.thirds, beat.largest});
-    return {total_.committed - known.committed, total_.unsafe - known.unsafe, total_.thirds - known.thirds};
-  }
+  // The host has so many `copies` here. Returns the other hosts' totals.
+  Extents note(const CallerId& id, const wire::Heartbeat& beat, uint32_t copies, Instant now);
+  void note_copies(const CallerId& id, uint32_t copies);
+  void note_loss_of_store(Instant now);
+  void tick(Instant now);
+  void forget(const CallerId& id);
 
-  [[nodiscard]] wire::Holders largest_beside(const CallerId& host) {
-    const std::lock_guard lock(mutex_);
-    wire::Holders largest{};
-    size_t count = 0;
-    for (auto next = by_largest_.rbegin(); next != by_largest_.rend() && count < largest.size(); ++next) {
-      if (next->second != host) largest[count++] = hosts_.at(next->second).largest;
-    }
-    return largest;
-  }
-
-  void forget(const CallerId& host) {
-    const std::lock_guard lock(mutex_);
-    if (const auto known = hosts_.extract(host)) replace(host, known.mapped(), {});
-  }
+  [[nodiscard]] bool some_host_repairs() const;
+  [[nodiscard]] wire::Holders largest_beside(const CallerId& id) const;
 
  private:
-  void replace(const CallerId& host, Extents& known, const Extents& told) {
-    by_largest_.erase({known.largest.extents, host});
-    if (told.largest.extents != 0) by_largest_.emplace(told.largest.extents, host);
-    total_.committed += told.committed - known.committed;
-    total_.unsafe += told.unsafe - known.unsafe;
-    total_.thirds += told.thirds - known.thirds;
-    known = told;
-  }
+  struct Host {
+    [[nodiscard]] uint64_t borne_out(uint64_t extents) const;
+    [[nodiscard]] Extents counted() const;
 
-  std::mutex mutex_;
-  std::map<CallerId, Extents> hosts_;
+    Extents told;
+    wire::Holder largest;
+    uint32_t copies_when_told = 0;
+    uint32_t copies = 0;
+    Instant heard;
+    bool is_away = false;
+  };
+
+  // Keeps the totals right.
+  void change(const CallerId& id, Host& host, const std::invocable auto& make_change);
+
+  mutable std::mutex mutex_;
+  std::map<CallerId, Host> hosts_;
   std::set<std::pair<uint64_t, CallerId>> by_largest_;
   Extents total_;
+  Instant loss_known_at_{};  // To every host that runs.
 };
 
 }  // namespace farfence::donor

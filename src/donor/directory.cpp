@@ -114,6 +114,12 @@ void Directory::on_reply(Address from, const wire::DonorInfo& info, std::span<co
   for (size_t index = 0; index < rows.size(); ++index) take_hearsay(addresses[index], rows[index], now);
 }
 
+bool Directory::had_another_store(Address address, uint64_t identity) const {
+  const std::lock_guard lock(mutex_);
+  const auto peer = peers_.find(address);
+  return peer != peers_.end() && peer->second.row.identity != 0 && peer->second.row.identity != identity;
+}
+
 bool Directory::forget(Address address) {
   const std::lock_guard lock(mutex_);
   members_.forget(wire::Role::donor, address);

@@ -64,6 +64,7 @@ class Directory {
   void on_heartbeat(const Entry& from, uint64_t row_version, Instant now);
   void on_reply(Address from, const wire::DonorInfo& info, std::span<const Address> addresses,
                 std::span<const wire::DonorRow> rows, Instant now);
+  [[nodiscard]] bool had_another_store(Address address, uint64_t identity) const;
   // False if it was not known. A seed is still called, since a donor that starts there may know of no other.
   bool forget(Address address);
 

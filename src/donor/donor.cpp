@@ -158,7 +158,8 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
     config_.members->note_heard(wire::Role::host, address, beat->name.view(), net::identity_of(caller));
     progress_.note(caller, beat->unsafe_extents, beat->copies_repaired, exchange.now, beat->missing_thirds);
     if (beat->awaits_donor != 0) progress_.note_waiting(caller, exchange.now);
-    others = demand_.note(caller, *beat);
+    others = demand_.note(caller, *beat, store_.count_copies(caller), exchange.now);
+    taker_.hosts_wants.note(caller, beat->wanted, exchange.now);
     if (beat->extents != wire::kNotCounted) reservations_.note(caller, exchange.header.id, beat->reserved);
     directory_.on_introduction(beat->other_donor);
   } else if (beat->role == wire::Role::donor) {
@@ -184,6 +185,8 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
   info.others_largest = demand_.largest_beside(caller);
   info.others_unsafe_extents = others.unsafe;
   info.others_thirds = others.thirds;
+  info.others_wanted = taker_.wanted(exchange.now, caller);
+  info.repairs_due = others.hosts_to_repair;
   exchange.wants_tick = directory_.next_due() <= exchange.now;
   return exchange.send(exchange.begin_reply(listing.addresses.size())
                            .put(info)
@@ -234,6 +237,7 @@ Status Donor::serve_free(Exchange& exchange) {
   const auto copies = exchange.take_counted<wire::FreeItem>(wire::kMaxCopiesPerMessage);
   if (!copies || !exchange.at_end()) return Status::malformed;
   frees_.free(exchange.request.caller, exchange.header, *copies, exchange.now);
+  demand_.note_copies(exchange.request.caller, store_.count_copies(exchange.request.caller));
   return exchange.send(exchange.begin_reply(0));
 }
 
@@ -250,6 +254,8 @@ Status Donor::serve_survey(Exchange& exchange) {
   const auto* host = exchange.rest.take<wire::Absentee>();
   const auto tickets = exchange.take_counted<uint64_t>(wire::kMaxTicketsPerMessage);
   if (host == nullptr || !tickets || !exchange.at_end()) return Status::malformed;
+  if (const auto* wanted = exchange.rest.take<wire::Wanted>())
+    taker_.rescuers_wants.note(exchange.request.caller, *wanted, exchange.now);
   const wire::Surveyed surveyed = taker_.describe(*host, exchange.now);
   std::vector<wire::Holding> holdings;
   if (surveyed.host != wire::HostState::coping) holdings = store_.holdings_with(host->id, *tickets);
@@ -374,6 +380,7 @@ void Donor::on_reply(Address from, Bytes message, Instant now) {
   if (header->kind == Kind::heartbeat && header->status == Status::ok) {
     if (const auto* info = reader.take<wire::DonorInfo>()) {
       const auto addresses = reader.take<Address>(header->count);
+      if (directory_.had_another_store(from, info->identity)) demand_.note_loss_of_store(now);
       directory_.on_reply(from, *info, addresses, reader.take<wire::DonorRow>(addresses.size()), now);
     }
   }
@@ -410,6 +417,7 @@ void Donor::keep_up(Instant now) {
   inbound_.tick(now);
   outbound_.tick(now);
   review_ended_boots(now);
+  demand_.tick(now);
   store_.scrub_next();
 }
 

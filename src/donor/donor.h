@@ -134,7 +134,8 @@ class Donor {
   Reservations reservations_{store_};
   HostProgress progress_;
   Taker taker_{config_.failure_domain, store_, progress_, syncer_};
-  Rescuer rescuer_{config_.failure_domain, config_.address, store_, directory_, progress_, syncer_};
+  Rescuer rescuer_{
+      config_.failure_domain, config_.address, store_, directory_, progress_, syncer_, taker_, demand_};
   Instant upkeep_due_{};
 
   std::atomic<uint32_t> ended_extents_ = 0;

@@ -49,6 +49,18 @@ class RescueTest : public DonorTest {
     }
   }
 
+  // That is the host whose copies fill donors up. Returns what the last donor tells it is wanted.
+  wire::Wanted hear_neighbour_for(Duration duration, const wire::Heartbeat& beat) {
+    const CallerId absent = std::exchange(caller, {1});
+    wire::DonorInfo info;
+    for (const Instant end = now + duration; now < end; run_for(2s)) {
+      for (uint32_t node = 0; node < nodes.size(); ++node)
+        info = body_of<wire::DonorInfo>(ask(node, Kind::heartbeat, 0, beat));
+    }
+    caller = absent;
+    return info.others_wanted;
+  }
+
   void beat_for(Duration duration, uint64_t unsafe_extents, uint64_t repaired = 0,
                 uint64_t missing_thirds = 0) {
     for (const Instant end = now + duration; now < end; run_for(2s))
@@ -127,19 +139,21 @@ TEST_F(RescueTest, AHostIsLeftToItselfOnlyAtAPaceThatEndsWithinTenMinutes) {
   EXPECT_EQ(count_holders(0, 9), 2);
 }
 
-TEST_F(RescueTest, YieldsItsRoomToHostsUnlessItIsTheLastCopy) {
+TEST_F(RescueTest, YieldsItsRoomToHostsSecondCopiesUnlessItIsTheLastCopy) {
   hold(0, {9});
   for (const uint32_t node : {1, 2}) fill_up(node, 2);
   run_for(20s);
   const uint32_t first = rescues().at(0).first;
   fill_up(first, 0);
-  run_for(20s);
+  hear_neighbour_for(20s, {.unsafe_extents = 0, .extents = 39, .missing_thirds = 1});
+  ASSERT_EQ(rescues().at(0).first, first);
+  hear_neighbour_for(20s, {.unsafe_extents = 1, .extents = 39});
   ASSERT_EQ(rescues().size(), 1);
   EXPECT_EQ(rescues()[0].first, 3 - first);
 
   nodes[0]->dead = true;
   fill_up(3 - first, 0);
-  run_for(60s);
+  hear_neighbour_for(60s, {.unsafe_extents = 1, .extents = 39});
   EXPECT_EQ(read(3 - first, rescues().at(0).second, 0).version, 9);
 }
 

@@ -22,13 +22,15 @@ constexpr Duration kAnswersLast = 1s;     // As grounds for freeing a rescue.
 
 // The first round begins anywhere, so that a donor that keeps restarting comes to every host.
 Rescuer::Rescuer(const Name& failure_domain, Address address, Store& store, const Directory& directory,
-                 const HostProgress& progress, const Syncer& syncer)
+                 const HostProgress& progress, const Syncer& syncer, const Taker& taker, const Demand& demand)
     : domain_(wire::digest_of(failure_domain.view())),
       address_(address),
       store_(store),
       directory_(directory),
       progress_(progress),
       syncer_(syncer),
+      taker_(taker),
+      demand_(demand),
       surveyed_{.owner = {static_cast<uint8_t>(store.generation({}))}} {}
 
 Instant Rescuer::tick(Instant now, Sender& sender) {
@@ -78,16 +80,26 @@ bool Rescuer::begin_survey(Instant now) {
 void Rescuer::end_round(Instant now) {
   std::erase_if(doubts_, [&](const auto& entry) { return entry.second.offered < round_began_; });
   round_began_ = now;
+  last_unplaced_ = std::exchange(unplaced_, {});
   surveyed_ = {};
   survey_.reset();
+}
+
+// Of the donors in other failure domains.
+wire::Wanted Rescuer::wanted_of_each() const {
+  wire::Wanted most;
+  for (const wire::Need need : wire::kNeeds) most[need] = std::max(unplaced_[need], last_unplaced_[need]);
+  const auto would_do = [&](const auto& entry) { return entry.second.domain != domain_; };
+  return most.divided_among(std::max<ptrdiff_t>(std::ranges::count_if(peers_, would_do), 1));
 }
 
 // Returns whether an answer is still to be waited for.
 bool Rescuer::ask_peers(Instant now, Sender& sender) {
   const wire::Header header{
       .kind = wire::Kind::survey, .count = static_cast<uint16_t>(survey_->own.size()), .id = survey_id()};
-  writer_.clear().put(header).put(survey_->host);
-  for (const Holding& own : survey_->own) writer_.put(own.ticket);
+  std::vector<uint64_t> tickets(survey_->own.size());
+  std::ranges::transform(survey_->own, tickets.begin(), &Holding::ticket);
+  const wire::Wanted wanted = wanted_of_each();
   // A peer's silence counts only while it is being asked.
   const bool was_asking = now - std::exchange(asked_at_, now) < wire::kDonorDownAfter;
   bool waiting = false;
@@ -96,6 +108,8 @@ bool Rescuer::ask_peers(Instant now, Sender& sender) {
     if (peer.answer) continue;
     peer.unanswered_since = was_asking ? std::min(peer.unanswered_since, now) : now;
     waiting |= now - peer.unanswered_since < wire::kDonorDownAfter;
+    writer_.clear().put(header).put(survey_->host).put_all<uint64_t>(tickets);
+    writer_.put(peer.domain != domain_ ? wanted : wire::Wanted());
     sender.send(address, Traffic::bulk, writer_.bytes(), {});
   }
   return waiting;
@@ -137,7 +151,7 @@ void Rescuer::conclude(Instant now) {
     std::vector<Holder> others;
     for (auto [other, end] = survey_->others.equal_range(own.ticket); other != end; ++other)
       others.push_back(other->second);
-    if (fresh && wire::is_rescue(own.copy) && is_dispensable(own, others) &&
+    if (fresh && wire::is_rescue(own.copy) && is_dispensable(own, others, now) &&
         store_.free_unlisted_rescue({survey_->host.id, own.copy})) {
       continue;
     }
@@ -145,8 +159,9 @@ void Rescuer::conclude(Instant now) {
   }
 }
 
-// It is empty, or one copy too many, or not the last and its room is needed by the hosts that are running.
-bool Rescuer::is_dispensable(const Holding& rescue, std::span<const Holder> others) const {
+// It is empty, or one copy too many, or a third whose room a second wants. A second goes only for those of
+// the hosts that are running, whose writes wait.
+bool Rescuer::is_dispensable(const Holding& rescue, std::span<const Holder> others, Instant now) const {
   const CallerId& host = survey_->host.id;
   if (syncer_.is_filling({host, rescue.copy})) return false;
   const auto held = store_.holdings_with(host, {&rescue.ticket, 1});
@@ -161,7 +176,8 @@ bool Rescuer::is_dispensable(const Holding& rescue, std::span<const Holder> othe
     in_hosts_own |= !wire::is_rescue(other.holding.copy);
   }
   return domains.size() >= wire::copies_wanted(rescue.ticket) ||
-         (in_hosts_own && room_for_rescues(store_) < 0);
+         (domains.size() >= kLeastCopies && taker_.room_for_thirds(now) < 0) ||
+         (in_hosts_own && room_for_rescues(store_) < 0 && demand_.some_host_repairs());
 }
 
 void Rescuer::plan_offers(const Holding& own, std::span<const Holder> others, Instant now) {
@@ -176,18 +192,23 @@ void Rescuer::plan_offers(const Holding& own, std::span<const Holder> others, In
     const bool wanted = enough ? wire::is_rescue(other.holding.copy) : !equal.contains(other.domain);
     if (wanted && other.holding.digest != own.digest) partners.insert(other.address);
   }
+  const bool is_third = equal.size() >= kLeastCopies;
   const std::optional<Address> taker = enough ? std::nullopt : seek_taker(own, others, std::move(equal), now);
   if (taker) partners.insert(*taker);
-  for (const Address to : partners) offers_.push_back({own, to, to == taker});
+  for (const Address to : partners) offers_.push_back({own, to, to == taker, is_third});
 }
 
 // One rescue is made at a time. `served` are the domains that have all the pages.
 std::optional<Address> Rescuer::seek_taker(const Holding& own, std::span<const Holder> others, Domains served,
                                            Instant now) {
-  Doubt& doubt =
-      doubts_.try_emplace({survey_->host.id, own.copy}, Doubt{.hope = now, .offered = now}).first->second;
+  const auto [entry, is_new] =
+      doubts_.try_emplace({survey_->host.id, own.copy}, Doubt{.hope = now, .offered = now});
+  Doubt& doubt = entry->second;
   doubt.domains_needed = wire::copies_wanted(own.ticket) - served.size();
-  std::erase_if(doubt.held, [&](const auto& entry) { return served.contains(entry.first); });
+  // A third copy waits for one round, in which every second one is offered.
+  const wire::Need need = served.size() < kLeastCopies ? wire::Need::second : wire::Need::further;
+  if (is_new && need == wire::Need::further) return std::nullopt;
+  std::erase_if(doubt.held, [&](const auto& held) { return served.contains(held.first); });
   bool none_to_fill = true;
   for (const Holder& other : others) {
     if (served.contains(other.domain)) continue;
@@ -211,11 +232,13 @@ std::optional<Address> Rescuer::seek_taker(const Holding& own, std::span<const H
   if (store_.is_read_only({survey_->host.id, own.copy})) seed = own.digest;  // And so do clones.
   seed += doubt.takers_tried;
   if (!none_to_fill) ++doubt.takers_tried;  // This one gets a single offer.
-  return choose_taker(seed, others, served);
+  const std::optional<Address> taker = choose_taker(seed, others, served);
+  if (!taker && none_to_fill) ++unplaced_[need];
+  return taker;
 }
 
 // The seed decides, so two holders whose copies differ choose the same donor if it will do for both.
-// One that has an outdated copy is the last resort.
+// One that has an outdated copy is a last resort, and for a second copy so is one that drains.
 std::optional<Address> Rescuer::choose_taker(uint64_t seed, std::span<const Holder> others,
                                              const Domains& served) {
   const auto merit = [&](const auto& entry) {
@@ -223,15 +246,18 @@ std::optional<Address> Rescuer::choose_taker(uint64_t seed, std::span<const Hold
     const auto is_its_rescue = [&](const Holder& other) {
       return other.address == address && wire::is_rescue(other.holding.copy);
     };
-    const bool able = peer.answer && peer.answer->room_extents != 0 && !served.contains(peer.domain) &&
-                      std::ranges::none_of(others, is_its_rescue);
-    return std::tuple(able, std::ranges::count(others, address, &Holder::address) == 0,
+    const bool stays = peer.answer && peer.answer->room_extents != 0;
+    const bool makes_do = peer.answer && peer.answer->room_despite_drain != 0 && served.size() < kLeastCopies;
+    const bool able =
+        (stays || makes_do) && !served.contains(peer.domain) && std::ranges::none_of(others, is_its_rescue);
+    return std::tuple(able, stays, std::ranges::count(others, address, &Holder::address) == 0,
                       able && std::ranges::count(others, peer.domain, &Holder::domain) == 0,
                       scramble(seed ^ scramble(address.digest())));
   };
   const auto best = std::ranges::max_element(peers_, {}, merit);
   if (best == peers_.end() || !std::get<0>(merit(*best))) return std::nullopt;
-  --best->second.answer->room_extents;
+  wire::Surveyed& answer = *best->second.answer;
+  answer.room_extents != 0 ? --answer.room_extents : --answer.room_despite_drain;
   return best->first;
 }
 
@@ -243,7 +269,8 @@ void Rescuer::send_offer(const PlannedOffer& planned, Sender& sender) {
       .ticket = planned.own.ticket,
       .wants_rescue = planned.wants_rescue ? 1U : 0U,
       .versions = store_.versions({survey_->host.id, planned.own.copy}),
-      .shared_digest = store_.is_read_only({survey_->host.id, planned.own.copy}) ? planned.own.digest : 0});
+      .shared_digest = store_.is_read_only({survey_->host.id, planned.own.copy}) ? planned.own.digest : 0,
+      .is_third = planned.is_third ? 1U : 0U});
   sender.send(planned.to, Traffic::bulk, writer_.bytes(), {});
 }
 

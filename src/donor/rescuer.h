@@ -8,6 +8,7 @@
 
 #include <set>
 
+#include "donor/demand.h"
 #include "donor/directory.h"
 #include "donor/taker.h"
 
@@ -17,7 +18,7 @@ namespace farfence::donor {
 class Rescuer {
  public:
   Rescuer(const Name& failure_domain, Address address, Store& store, const Directory& directory,
-          const HostProgress& progress, const Syncer& syncer);
+          const HostProgress& progress, const Syncer& syncer, const Taker& taker, const Demand& demand);
 
   void on_surveyed(Address from, const wire::Header& header, wire::Reader rest, Instant now);
   void on_offer_answered(Address from, wire::Reader rest, Instant now);
@@ -58,14 +59,17 @@ class Rescuer {
     wire::Holding own;
     Address to;
     bool wants_rescue = false;
+    bool is_third = false;
   };
 
   bool begin_survey(Instant now);
   void end_round(Instant now);
+  [[nodiscard]] wire::Wanted wanted_of_each() const;
   bool ask_peers(Instant now, Sender& sender);
   [[nodiscard]] wire::HostState host_state(Instant now) const;
   void conclude(Instant now);
-  [[nodiscard]] bool is_dispensable(const wire::Holding& rescue, std::span<const Holder> others) const;
+  [[nodiscard]] bool is_dispensable(const wire::Holding& rescue, std::span<const Holder> others,
+                                    Instant now) const;
   void plan_offers(const wire::Holding& own, std::span<const Holder> others, Instant now);
   std::optional<Address> seek_taker(const wire::Holding& own, std::span<const Holder> others, Domains served,
                                     Instant now);
@@ -79,6 +83,8 @@ class Rescuer {
   const Directory& directory_;
   const HostProgress& progress_;
   const Syncer& syncer_;
+  const Taker& taker_;
+  const Demand& demand_;
 
   Instant round_began_{};
   CopyKey surveyed_;  // The last copy of the latest batch.
@@ -86,6 +92,8 @@ class Rescuer {
   std::deque<PlannedOffer> offers_;  // That follow from it.
   std::map<Address, Peer> peers_;
   std::map<CopyKey, Doubt> doubts_;
+  wire::Wanted unplaced_;       // The rescues for which no donor has had room in this round,
+  wire::Wanted last_unplaced_;  // and in the last.
   Instant asked_at_{};
   Instant due_{};
   wire::Writer writer_;

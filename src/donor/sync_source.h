@@ -45,6 +45,9 @@ class SyncSourceLink {
 
   [[nodiscard]] size_t pages_per_pull() const { return pages_per_pull_; }
 
+  // Whether the path delivers too little for a whole group to be repaired in time, though credit is to spare.
+  [[nodiscard]] bool crawls() const { return crawls_ && in_flight_ != 0; }
+
   // A short queue drops the tail of every long reply, so pulls are halved for as long as none is answered.
   void on_timeout(size_t pages, Instant sent_at) {
     slack_ /= 2;  // A small socket may have no room for what a late source sends at once.
@@ -54,13 +57,22 @@ class SyncSourceLink {
   }
 
   void on_send(size_t reply_bytes, Instant now) {
-    ++in_flight_;
+    if (++in_flight_ >= window()) full_since_ = now;
     unanswered_since_ = std::min(unanswered_since_, now);
     if (heard_) pacer_.spend(reply_bytes, credit_, now);
   }
 
   // The request was answered, timed out or was abandoned.
-  void on_settled() { --in_flight_; }
+  void on_settled(size_t pages_answered, Instant now) {
+    --in_flight_;
+    spell_.pages += pages_answered;
+    // No more than a timeout, so that a pause of this donor's own does not count.
+    if (full_since_) spell_.held_up += std::min(now - *std::exchange(full_since_, std::nullopt), timeout());
+    if (spell_.held_up >= kSpell || spell_.pages >= kPagesInSpell)
+      crawls_ = std::exchange(spell_, {}).pages < kPagesInSpell;
+  }
+  // An extent with few pages is done as soon as a full one would be at a good pace.
+  void on_pages_skipped(size_t pages) { spell_.pages += pages; }
 
   void on_reply(Duration round_trip, double credit) {
     if (!heard_) round_trip_ = least_round_trip_ = round_trip;
@@ -81,6 +93,14 @@ class SyncSourceLink {
   static constexpr unsigned kRepliesToGrow = 32;
   static constexpr Duration kMostSlack = 3ms;
   static constexpr Duration kSlackForReply = 2us;
+  // Any less, and 16 GiB would take over nine minutes.
+  static constexpr Duration kSpell = 1s;
+  static constexpr size_t kPagesInSpell = size_t{8} * kExtentPages;
+
+  struct Spell {
+    Duration held_up{};  // By a full window.
+    size_t pages = 0;
+  };
 
   // What the credit moves in two round trips without queues, and while a busy source waits for a core.
   [[nodiscard]] uint32_t window() const {
@@ -101,6 +121,9 @@ class SyncSourceLink {
   Duration deviation_{};
   Duration slack_{};
   Instant unanswered_since_ = kNever;
+  std::optional<Instant> full_since_;
+  Spell spell_;
+  bool crawls_ = false;
 };
 
 }  // namespace farfence::donor

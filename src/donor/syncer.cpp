@@ -76,6 +76,16 @@ Syncer::Outcome Syncer::working(const CallerId& owner, uint64_t id) const {
            .stamp = store_.generation(owner)}};
 }
 
+void Syncer::report_progress(const CallerId& owner, uint64_t id, const wire::Sync& sync,
+                             const net::ReturnPath& path, Responder& responder) const {
+  wire::Writer head;
+  head.put(working(owner, id).header);
+  const wire::SyncSource& source = sync.sources[0];
+  if (const auto link = links_.find(source.address); link != links_.end() && link->second.crawls())
+    head.put(wire::SyncProgress{.crawling_source = source.copy});
+  responder.reply(path, head.bytes(), {});
+}
+
 bool Syncer::on_request(const net::Request& request, const wire::Header& header, const wire::Sync& sync,
                         Responder& responder) {
   const uint64_t id = header.id;
@@ -85,7 +95,7 @@ bool Syncer::on_request(const net::Request& request, const wire::Header& header,
                                         job->second->incarnation == header.stamp &&
                                         job->second->sync.rank == sync.rank) {
     job->second->path = request.path;
-    working(key.owner, id).send(request.path, responder);
+    report_progress(key.owner, id, sync, request.path, responder);
     return false;
   }
   // An outcome from an earlier generation proves nothing to the host, so that sync is done again.
@@ -96,7 +106,7 @@ bool Syncer::on_request(const net::Request& request, const wire::Header& header,
     return false;
   }
   drop_job(key);
-  working(key.owner, id).send(request.path, responder);
+  report_progress(key.owner, id, sync, request.path, responder);
   return add_job({.key = key, .id = id, .incarnation = header.stamp, .path = request.path, .sync = sync});
 }
 
@@ -202,7 +212,7 @@ void Syncer::expire_pulls(Instant now) {
     }
     Job& job = *pull.job;
     --job.in_flight;
-    links_[job.source.address].on_settled();
+    links_[job.source.address].on_settled(0, now);
     links_[job.source.address].on_timeout(pull.offsets.size(), Instant(Duration(entry.first)));
     job.unasked.insert(job.unasked.end(), pull.offsets.begin(), pull.offsets.end());
     // Everyone who waits for a silent source moves on, not only the sync that held its window.
@@ -245,6 +255,7 @@ bool Syncer::choose_source(Job& job) {
   job.unasked = offsets_in(lacking);
   if (lacking.none()) job.denied_by_all.reset();  // The sources left were not asked.
   job.sources_asked += lacking.any() ? 1 : 0;
+  if (lacking.any()) links_[job.source.address].on_pages_skipped(kExtentPages - lacking.count());
   return lacking.any();
 }
 
@@ -296,7 +307,7 @@ void Syncer::on_reply(Address from, const wire::Header& header, wire::Reader res
   const auto found = pulls_.find(header.id);
   if (found == pulls_.end() || found->second.job->source.address != from) return;
   const Pull pull = std::move(pulls_.extract(found).mapped());
-  link->second.on_settled();
+  link->second.on_settled(pull.offsets.size(), now);
   if (header.status == Status::ok && header.count == pull.offsets.size())
     take_pages(pull, header.stamp, rest, lock);
   --pull.job->in_flight;

@@ -72,6 +72,8 @@ class Syncer {
   [[nodiscard]] Outcome outcome_of(const CopyKey& key, uint64_t id, const wire::Sync& sync,
                                    const PageSet& denied) const;
   [[nodiscard]] Outcome working(const CallerId& owner, uint64_t id) const;
+  void report_progress(const CallerId& owner, uint64_t id, const wire::Sync& sync,
+                       const net::ReturnPath& path, Responder& responder) const;
   bool add_job(Job job);
   void drop_job(const CopyKey& key);
   void finish(const Job& job, Outcome outcome, Responder& responder);

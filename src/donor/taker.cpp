@@ -9,23 +9,39 @@ namespace {
 // Rescues leave this part of a donor free, for the repairs that hosts order.
 constexpr uint32_t kKeptFreeOneIn = 256;
 
-}  // namespace
+int64_t kept_free(const Store& store) { return std::max(store.capacity_extents() / kKeptFreeOneIn, 1U); }
 
-int64_t room_for_rescues(const Store& store) {
-  const int64_t capacity = store.capacity_extents();
-  return capacity - std::max<int64_t>(capacity / kKeptFreeOneIn, 1) - store.committed_extents();
+int64_t free_room(const Store& store) {
+  return int64_t{store.capacity_extents()} - store.committed_extents();
 }
 
-uint32_t Taker::room() const {
-  if (store_.draining()) return 0;
-  return static_cast<uint32_t>(std::max<int64_t>(room_for_rescues(store_), 0));
+}  // namespace
+
+int64_t room_for_rescues(const Store& store) { return free_room(store) - kept_free(store); }
+
+wire::Wanted Taker::wanted(Instant now, std::optional<CallerId> except) const {
+  wire::Wanted total = rescuers_wants.total(now);
+  const auto* first = std::ranges::find_if(wire::kNeeds, [&](wire::Need need) { return total[need] != 0; });
+  if (first != wire::kNeeds.end()) total[*first] += kept_free(store_);
+  return total += hosts_wants.total(now, except);
+}
+
+int64_t Taker::room_for_thirds(Instant now) const {
+  return free_room(store_) - static_cast<uint32_t>(wanted(now).before(wire::Need::further));
+}
+
+bool Taker::has_room_for(const wire::Offer& offer, Instant now) const {
+  return room_for_rescues(store_) > 0 &&
+         (offer.is_third == 0 || (!store_.draining() && room_for_thirds(now) > 0));
 }
 
 wire::Surveyed Taker::describe(const wire::Absentee& host, Instant now) const {
+  const auto room = static_cast<uint32_t>(std::max<int64_t>(room_for_rescues(store_), 0));
   return {.failure_domain = failure_domain_,
-          .room_extents = room(),
+          .room_extents = store_.draining() ? 0 : room,
           .host = progress_.state_of(host.id, now),
-          .pages_pulled = syncer_.pages_pulled()};
+          .pages_pulled = syncer_.pages_pulled(),
+          .room_despite_drain = store_.draining() ? room : 0};
 }
 
 bool Taker::add_rescue(const wire::Absentee& host, const wire::Offer& offer) {
@@ -48,9 +64,11 @@ wire::OfferAnswer Taker::take(const wire::Absentee& host, const wire::Offer& off
                               Instant now) {
   wire::OfferAnswer answer{.owner = host.id, .copy = offer.copy};
   const bool welcome = !wire::looks_after(progress_.state_of(host.id, now), offer.ticket);
-  if (welcome && offer.wants_rescue != 0 && room() != 0 && !add_rescue(host, offer)) answer.pulling = 1;
+  if (welcome && offer.wants_rescue != 0 && has_room_for(offer, now) && !add_rescue(host, offer))
+    answer.pulling = 1;
 
-  wire::Sync sync{.ticket = offer.ticket, .rank = wire::SyncRank::rescue};
+  wire::Sync sync{.ticket = offer.ticket,
+                  .rank = offer.is_third != 0 ? wire::SyncRank::third : wire::SyncRank::rescue};
   sync.sources[0] = {.address = source, .copy = offer.copy};
   PageSet lacking = PageSet().set();
   // A rescue comes last, and so gets the pages if there is one.

@@ -7,6 +7,7 @@
 
 #include "donor/host_progress.h"
 #include "donor/syncer.h"
+#include "donor/wants.h"
 
 namespace farfence::donor {
 
@@ -22,8 +23,16 @@ class Taker {
   // Starts to pull, from `source`, those of the offered pages that it lacks and has a place for.
   wire::OfferAnswer take(const wire::Absentee& host, const wire::Offer& offer, Address source, Instant now);
 
+  // By all but that host. Rescues also need what they must leave free.
+  [[nodiscard]] wire::Wanted wanted(Instant now, std::optional<CallerId> except = {}) const;
+  // Beyond what second copies want. Negative if they lack some.
+  [[nodiscard]] int64_t room_for_thirds(Instant now) const;
+
+  Wants hosts_wants;
+  Wants rescuers_wants;
+
  private:
-  [[nodiscard]] uint32_t room() const;
+  [[nodiscard]] bool has_room_for(const wire::Offer& offer, Instant now) const;
   // False if it has to wait for the rescue of a clone, which it is to share.
   bool add_rescue(const wire::Absentee& host, const wire::Offer& offer);
 

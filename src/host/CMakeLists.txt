@@ -18,6 +18,7 @@ add_library(farfence_pager STATIC
   fleet/reservations.cpp
   fleet/room_claim.cpp
   fleet/trials.cpp
+  fleet/wants.cpp
   link/link_scheduler.cpp
   link/reply_joiner.cpp
   link/weighted_queue.cpp
@@ -52,6 +53,7 @@ add_library(farfence_pager STATIC
   pools/roster.cpp
   pools/turn_queue.cpp
   replicas/audits.cpp
+  replicas/clearing.cpp
   replicas/clone_room.cpp
   replicas/commitment.cpp
   replicas/extent_map.cpp

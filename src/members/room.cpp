@@ -306,6 +306,12 @@ Ceiling Room::ceiling(Claim claim) const {
   return ceiling;
 }
 
+Ceiling Room::ceiling_if_even(Claim claim) const {
+  FleetTable even = table_;
+  for (Donor& donor : even.donors) donor.copies = 0;
+  return Room(std::move(even)).ceiling(claim);
+}
+
 uint64_t Room::extents_left(Claim claim) const {
   const RoomBetween room(without_growing_donors(table_), 0, ceiling(claim));
   const uint64_t fit = std::min(room.total / kLeastCopies, room.total - room.most);

@@ -51,6 +51,8 @@ class Room {
   // the largest donor or domain, and what is reserved; batch work also leaves the last tenth to the latency
   // class.
   [[nodiscard]] Ceiling ceiling(Claim claim) const;
+  // As it would be if no donor were past it.
+  [[nodiscard]] Ceiling ceiling_if_even(Claim claim) const;
   // How many more extents of two copies fit under that ceiling, as the donors are filled now.
   [[nodiscard]] uint64_t extents_left(Claim claim) const;
   // Whether all that is reserved fits under the ceiling that the latency class would otherwise have.

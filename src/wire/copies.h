@@ -46,6 +46,7 @@ struct Grant {
   // Reserved::for_each_of_two, of what the ceiling leaves to other hosts. If they have reserved more since,
   // the donor keeps the difference free.
   uint64_t reserved_heard = UINT64_MAX;
+  uint64_t despite_drain = 0;  // Nonzero for second copies that no other donor can take.
 };
 
 // Clones that are *read-only* take the room of one copy between them.

@@ -7,6 +7,7 @@
 #include "wire/losses.h"
 #include "wire/reserved.h"
 #include "wire/transport.h"
+#include "wire/wanted.h"
 
 namespace farfence::wire {
 
@@ -51,6 +52,7 @@ struct Heartbeat {
   uint64_t missing_thirds = 0;  // and how many of those lack three complete ones.
   Reserved reserved;            // Hosts: beyond `extents`. It counts only if they do.
   Holder largest;               // Hosts.
+  Wanted wanted;                // Hosts: on this donor.
 };
 
 struct Farewell {
@@ -86,6 +88,9 @@ struct DonorInfo {
   Reserved others_reserved;
   Reserved callers_reserved;
   Holders others_largest{};
+  Wanted others_wanted;  // Here, by other hosts and for rescues.
+  // Not zero if a store has been lost, and some other host has not said since that all its extents are safe.
+  uint64_t repairs_due = 0;
 };
 
 constexpr uint32_t digest_of(std::string_view failure_domain) {

@@ -29,7 +29,8 @@ struct Surveyed {
   Name failure_domain;
   uint32_t room_extents = 0;  // For rescues.
   HostState host{};
-  uint64_t pages_pulled = 0;  // From anyone, since the donor started.
+  uint64_t pages_pulled = 0;        // From anyone, since the donor started.
+  uint64_t room_despite_drain = 0;  // For second copies that no other donor can take.
 };
 
 // A donor shows another the pages of one of its copies.
@@ -40,6 +41,7 @@ struct Offer {
   uint64_t wants_rescue = 0;  // Otherwise they are only for the copies that the other has.
   std::array<Version, kExtentPages> versions{};
   uint64_t shared_digest = 0;  // The copy's, if it is read-only.
+  uint64_t is_third = 0;       // Nonzero if another failure domain has the same pages already.
 };
 
 struct OfferAnswer {

@@ -43,6 +43,11 @@ struct Sync {
   }
 };
 
+// May follow the header of `working`.
+struct SyncProgress {
+  CopyId crawling_source = 0;  // Its pages come far more slowly than both donors' links would allow.
+};
+
 struct SyncResult {
   PageBits lacking{};
   // One if every source said of every lacking page that it does not have it. Silence is no such answer.

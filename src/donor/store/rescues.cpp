@@ -29,7 +29,9 @@ void Store::add_rescue(const wire::Absentee& host, uint64_t ticket, wire::CopyId
     }
     item.copy = rescue_id(record.rescue_salt, ticket);
   }
-  grant(host.id, {.ticket = ticket, .ceiling_millionths = wire::kFullCeiling}, {&item, 1});
+  grant(host.id,
+        {.ticket = ticket, .ceiling_millionths = wire::kFullCeiling, .knows_of_drain = 1, .despite_drain = 1},
+        {&item, 1});
 }
 
 void Store::note_rescues_listed(const CallerId& owner) {

@@ -145,9 +145,10 @@ void Store::grant(const CallerId& owner, const wire::Grant& grant, std::span<wir
     return;
   }
   // A clone can lie only beside its original, and leaves a draining donor as that does.
-  const bool open = !draining() || std::ranges::all_of(items, [](const wire::GrantItem& item) {
-    return item.clone_of != 0 || item.sharing == wire::Sharing::part;
-  });
+  const bool open =
+      !draining() || grant.despite_drain != 0 || std::ranges::all_of(items, [](const wire::GrantItem& item) {
+        return item.clone_of != 0 || item.sharing == wire::Sharing::part;
+      });
   const uint32_t allowed = open ? capacity_extents() * ceiling / wire::kFullCeiling : 0;
   for (wire::GrantItem& item : items)
     item.status = grant_one(owner, wire::ticket_of(grant.ticket, item.tag), item, allowed);

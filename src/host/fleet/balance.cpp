@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
 namespace farfence::host {
 namespace {
@@ -15,12 +14,15 @@ constexpr double kGapExtents = 3;
 struct Pool {
   double committed = 0;
   double capacity = 0;
-  const DonorView* emptiest = nullptr;
+  std::vector<const DonorView*> donors;
 
   void add(const DonorView& donor) {
     committed += donor.committed_extents;
     capacity += donor.capacity_extents;
-    if (emptiest == nullptr || donor.fill() < emptiest->fill()) emptiest = &donor;
+    donors.push_back(&donor);
+  }
+  [[nodiscard]] bool has_room_under(Ceiling ceiling) const {
+    return std::ranges::any_of(donors, [&](const DonorView* donor) { return has_room(*donor, ceiling); });
   }
 };
 
@@ -31,6 +33,12 @@ bool takes_part(const DonorView& donor) {
 
 }  // namespace
 
+Ceiling ceiling_for_moves(const FleetView& fleet) {
+  const Ceiling even = Room(table_of(fleet)).ceiling_if_even(Claim::latency);
+  const auto mean = static_cast<uint32_t>(std::min(mean_fill(fleet), 1.0) * wire::kFullCeiling);
+  return mean > even.millionths ? mean : even;
+}
+
 std::vector<Excess> excesses_in(const FleetView& fleet) {
   Pool all;
   std::map<uint32_t, Pool> domains;
@@ -40,6 +48,7 @@ std::vector<Excess> excesses_in(const FleetView& fleet) {
     domains[donor.domain].add(donor);
   }
 
+  const uint32_t safe = Room(table_of(fleet)).ceiling_if_even(Claim::latency).millionths;
   std::vector<Excess> excesses;
   for (size_t index = 0; index < fleet.size(); ++index) {
     const DonorView& donor = fleet[index];
@@ -47,16 +56,13 @@ std::vector<Excess> excesses_in(const FleetView& fleet) {
     // With two domains, every extent has a copy in each.
     const Pool& pool = domains.size() > 2 ? all : domains[donor.domain];
     const double mean = pool.committed / pool.capacity;
-    // A repair may be waiting for a place on a donor that has none, so there any move is worth it.
-    const double gap =
-        donor.fill() >= 1 ? 0 : std::max(kGapOfMean * mean, kGapExtents / donor.capacity_extents);
-    Ceiling ceiling = static_cast<uint32_t>(std::clamp(donor.fill() - gap, 0.0, mean) * wire::kFullCeiling);
-    // One that is shrinking must lose its excess, even if that takes another above the mean.
-    if (donor.fill() > 1)
-      ceiling =
-          std::ranges::max(ceiling, Room(table_of(fleet)).ceiling(Claim::latency), {}, &Ceiling::millionths);
-    if (donor.fill() > mean && has_room(*pool.emptiest, ceiling))
-      excesses.push_back({static_cast<DonorIndex>(index), 1 - mean / donor.fill(), ceiling});
+    if (donor.fill() <= mean) continue;
+    const double gap = std::max(kGapOfMean * mean, kGapExtents / donor.capacity_extents);
+    auto ceiling = static_cast<uint32_t>(std::clamp(donor.fill() - gap, 0.0, mean) * wire::kFullCeiling);
+    const bool costs_room = donor.committed_extents > extents_allowed(donor, safe);
+    if (costs_room && !pool.has_room_under(ceiling)) ceiling = safe;
+    if (pool.has_room_under(ceiling))
+      excesses.push_back({static_cast<DonorIndex>(index), 1 - mean / donor.fill(), ceiling, costs_room});
   }
   return excesses;
 }
@@ -74,32 +80,13 @@ std::vector<Move> plan_moves(const FleetView& fleet, std::span<const Excess> exc
   for (size_t index = 0; index < fleet.size(); ++index) {
     if (!fleet[index].ailing() || own_copies[index] == 0) continue;
     // It would be a poor source for a repair.
-    moves.insert(moves.end(), kMovesPerRound,
-                 {static_cast<DonorIndex>(index), Room(table_of(fleet)).ceiling(Claim::latency)});
+    moves.insert(moves.end(), kMovesPerRound, {static_cast<DonorIndex>(index), ceiling_for_moves(fleet)});
   }
   for (const Excess& excess : excesses) {
     const double share = excess.part * static_cast<double>(own_copies[excess.donor]) / kRoundsToBalance;
     const auto count = static_cast<size_t>(share + std::uniform_real_distribution()(random));
     moves.insert(moves.end(), std::min(count, kMovesPerRound), {excess.donor, excess.ceiling});
   }
-  return moves;
-}
-
-std::vector<Move> moves_to_make_way(const FleetView& fleet, std::span<const size_t> own_copies) {
-  std::set<uint32_t> with_room;
-  for (const DonorView& donor : fleet) {
-    if (takes_part(donor) && has_room(donor, wire::kFullCeiling)) with_room.insert(donor.domain);
-  }
-  if (with_room.size() != 1) return {};
-  std::vector<Move> moves;
-  std::set<uint32_t> full;
-  for (size_t index = 0; index < fleet.size(); ++index) {
-    if (!takes_part(fleet[index]) || with_room.contains(fleet[index].domain)) continue;
-    full.insert(fleet[index].domain);
-    moves.insert(moves.end(), std::min(own_copies[index], kMovesPerRound),
-                 {static_cast<DonorIndex>(index), wire::kFullCeiling, *with_room.begin()});
-  }
-  if (full.size() < 2) return {};  // Every extent has a copy there already.
   return moves;
 }
 

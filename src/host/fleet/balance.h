@@ -28,21 +28,21 @@ inline constexpr double kRoundsToBalance =
 // A donor that is fuller than it should be.
 struct Excess {
   DonorIndex donor = 0;
-  double part = 0;       // Of its copies.
-  Ceiling ceiling;       // For the donors that take them.
-  bool overdue = false;  // It is large, and whole groups have had their time to leave.
+  double part = 0;          // Of its copies.
+  Ceiling ceiling;          // For the donors that take them.
+  bool costs_room = false;  // The donor is past the ceiling, which lowers that of all the others.
+  bool overdue = false;     // It does, or is large, and whole groups have had their time to leave.
 };
 
+// How far moves may fill a donor for their own sake. They add nothing to the fleet, so this does not fall as
+// that fills, and is never below the mean.
+[[nodiscard]] Ceiling ceiling_for_moves(const FleetView& fleet);
 std::vector<Excess> excesses_in(const FleetView& fleet);
 // `own_copies` is how many copies this host has on each donor.
 [[nodiscard]] bool repair_comes_first(const FleetView& fleet, std::span<const size_t> own_copies);
 // Moves of any copies, off ailing donors and these.
 std::vector<Move> plan_moves(const FleetView& fleet, std::span<const Excess> excesses,
                              std::span<const size_t> own_copies, std::mt19937_64& random);
-
-// A repair is stuck if the only room is in its surviving copy's domain. These moves take other extents'
-// copies there, which makes room elsewhere. There are none unless just one domain has room.
-std::vector<Move> moves_to_make_way(const FleetView& fleet, std::span<const size_t> own_copies);
 
 // Room is of no use if it lies in too few domains, or makes up for donors that are past the ceiling. These
 // moves spread it. There are none unless it would then hold so many more copies.

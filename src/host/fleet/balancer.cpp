@@ -43,10 +43,9 @@ std::vector<size_t> Balancer::count_own_copies() const {
 std::vector<Move> Balancer::plan(Instant now) {
   const FleetView& fleet = state_.view;
   const std::vector<size_t> own_copies = count_own_copies();
-  std::vector<Move> moves;
-  if (state_.some_host_repairs()) moves = moves_to_make_way(fleet, own_copies);
-  if (!moves.empty() || repair_comes_first(fleet, own_copies)) return moves;
+  if (repair_comes_first(fleet, own_copies)) return {};
 
+  std::vector<Move> moves;
   std::vector<Excess> excesses = excesses_in(fleet);
   if (state_.keeps_groups_together()) {
     std::vector<SharedGroup> movable;
@@ -68,7 +67,7 @@ void Balancer::mark_overdue(std::span<Excess> excesses, Instant now) {
   const double highest_fill = highest_fill_for_groups(state_.view);
   auto known = std::exchange(too_full_since_, {});
   for (Excess& excess : excesses) {
-    if (state_.view[excess.donor].fill() <= highest_fill) continue;
+    if (state_.view[excess.donor].fill() <= highest_fill && !excess.costs_room) continue;
     const Instant since = too_full_since_[excess.donor] = known.try_emplace(excess.donor, now).first->second;
     excess.overdue = now - since > DonorWatch::kRestWithout;
   }

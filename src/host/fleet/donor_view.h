@@ -8,6 +8,7 @@
 #include "members/table.h"
 #include "wire/losses.h"
 #include "wire/transport.h"
+#include "wire/wanted.h"
 
 namespace farfence::host {
 
@@ -47,6 +48,7 @@ struct DonorView {
   uint32_t capacity_extents = 0;
   uint32_t coming_extents = 0;     // Further ones, for which it is still taking memory.
   uint32_t committed_extents = 0;  // As last heard, plus this host's own changes since.
+  wire::Wanted wanted;             // Likewise.
 
   [[nodiscard]] bool up() const { return health == Health::up; }
   [[nodiscard]] bool ailing() const { return ailment != Ailment::none; }

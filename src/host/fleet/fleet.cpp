@@ -29,6 +29,7 @@ Instant Fleet::tick(Sender& sender, Instant now) {
     const auto has_heard = [&](Instant since) { return has_heard_since(since, Health::down, now); };
     next = std::min(next, reservations.tick(now, has_heard));
     const wire::Reserved reserved = state_.reserved();
+    wants.tick(now);
     told_.resize(state_.view.size());
     for (size_t donor = 0; donor < state_.view.size(); ++donor) {
       if (state_.view[donor].health != Health::gone)
@@ -64,23 +65,23 @@ void Fleet::send_heartbeat(DonorIndex donor, const wire::Reserved& reserved, uin
   if (address == Address{}) return;
   const std::vector<wire::Holder> holders = reservations.holders();
   state_.outgoing.add(address, Traffic::control, {.kind = wire::Kind::heartbeat, .id = request})
-      .put(wire::Heartbeat{.name = state_.options.host_name,
-                           .listens_at = own_address_,
-                           .role = wire::Role::host,
-                           .leaving = leaving_ ? 1U : 0U,
-                           .home = state_.record.boot.home,
-                           .unsafe_extents = unsafe_extents(),
-                           .extents = restoring_ ? wire::kNotCounted : extents,
-                           .copies_repaired = repairs.copies_repaired(),
-                           .directory_digest = state_.words[donor].directory_digest,
-                           .other_donor = discovery.next_introduction(donor),
-                           .awaits_donor = std::ranges::any_of(state_.view, &DonorView::expected) ? 1U : 0U,
-                           .thirds = static_cast<uint64_t>(state_.thirds.wanted),
-                           .missing_thirds = static_cast<uint64_t>(state_.thirds.missing),
-                           .reserved = reserved,
-                           .largest = holders.empty()
-                                          ? wire::Holder()
-                                          : std::ranges::max(holders, {}, &wire::Holder::extents)});
+      .put(wire::Heartbeat{
+          .name = state_.options.host_name,
+          .listens_at = own_address_,
+          .role = wire::Role::host,
+          .leaving = leaving_ ? 1U : 0U,
+          .home = state_.record.boot.home,
+          .unsafe_extents = unsafe_extents(),
+          .extents = restoring_ ? wire::kNotCounted : extents,
+          .copies_repaired = repairs.copies_repaired(),
+          .directory_digest = state_.words[donor].directory_digest,
+          .other_donor = discovery.next_introduction(donor),
+          .awaits_donor = std::ranges::any_of(state_.view, &DonorView::expected) ? 1U : 0U,
+          .thirds = static_cast<uint64_t>(state_.thirds.wanted),
+          .missing_thirds = static_cast<uint64_t>(state_.thirds.missing),
+          .reserved = reserved,
+          .largest = holders.empty() ? wire::Holder() : std::ranges::max(holders, {}, &wire::Holder::extents),
+          .wanted = wants.tell(donor)});
 }
 
 void Fleet::on_reply(Address from, Bytes message, Instant now) {
@@ -138,6 +139,8 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
       .others_reserved = info->others_reserved,
       .own_reserved = info->callers_reserved,
       .others_largest = info->others_largest,
+      .others_wanted = info->others_wanted,
+      .repairs_due = info->repairs_due != 0,
       .others_repair = info->others_unsafe_extents != 0,
       .own_copies = info->callers_copies + unseen,
       .others_copies = info->committed_extents - std::min(info->callers_copies, info->committed_extents),

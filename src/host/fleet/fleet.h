@@ -9,6 +9,7 @@
 #include "host/fleet/process_groups.h"
 #include "host/fleet/reservations.h"
 #include "host/fleet/room_claim.h"
+#include "host/fleet/wants.h"
 
 namespace farfence::host {
 
@@ -35,6 +36,7 @@ class Fleet {
   HostRoom room{state_};
   Reservations reservations{state_, room};
   Placer placer{state_, watch, copies};
+  Wants wants{state_, watch};
   Balancer balancer{state_, copies, repairs};
   Discovery discovery{state_, watch, copies, room};
 

@@ -40,6 +40,8 @@ struct LastWord {
   wire::Reserved others_reserved;
   wire::Reserved own_reserved;
   wire::Holders others_largest{};
+  wire::Wanted others_wanted;
+  bool repairs_due = false;
   bool others_repair = false;  // Other hosts have extents that lack two complete copies.
   uint32_t own_copies = 0;     // With those that it may have granted since.
   uint32_t others_copies = 0;

@@ -32,10 +32,11 @@ double highest_fill_for_groups(const FleetView& fleet) {
 }
 
 GroupMoves::GroupMoves(const FleetView& fleet, std::vector<SharedGroup> groups, std::mt19937_64& random)
-    : fleet_(fleet), groups_(std::move(groups)), random_(random) {
-  const Room room(table_of(fleet));
-  ceiling_ = room.ceiling(Claim::latency);
-  batch_ceiling_ = room.ceiling(Claim::batch);
+    : fleet_(fleet),
+      groups_(std::move(groups)),
+      random_(random),
+      ceiling_(ceiling_for_moves(fleet)),
+      batch_ceiling_(Room(table_of(fleet)).ceiling(Claim::batch)) {
   std::set<uint32_t> domains;
   for (const DonorView& donor : fleet) {
     if (donor.up()) domains.insert(donor.domain);

@@ -16,18 +16,19 @@ Ceiling HostRoom::ceiling_for_third() const {
 
 Ceiling HostRoom::ceiling_if_even(Claim claim) const {
   const std::lock_guard lock(state_.mutex);
-  FleetTable even = table();
-  for (FleetTable::Donor& donor : even.donors) donor.copies = 0;
-  return Room(std::move(even)).ceiling(claim);
+  return Room(table()).ceiling_if_even(claim);
 }
 
 // Copies that were lost with a store show in no donor's load, and those on a draining donor under no ceiling.
 // So the hosts' own counts are added up. Those may be seconds old, and would refuse memory that has just been
-// freed, so they count only after such a loss, and during a drain.
+// freed, so they count only after such a loss, and during a drain. Donors tell of a loss that was before this
+// host's time.
 bool HostRoom::leaves_room_for_repair(const Room& room) const {
   bool copies_are_due = state_.last_tick < repairs_due_;
-  for (size_t donor = 0; donor < state_.view.size(); ++donor)
+  for (size_t donor = 0; donor < state_.view.size(); ++donor) {
     copies_are_due |= state_.view[donor].health != Health::gone && state_.words[donor].has_copies_to_move;
+    copies_are_due |= state_.view[donor].up() && state_.words[donor].repairs_due;
+  }
   return room.has_room_for_partners() && (!copies_are_due || room.excess() == 0);
 }
 

@@ -70,17 +70,18 @@ tl::expected<DonorIndex, channel::Refusal> place(const FleetView& fleet, const P
   bool reachable = false;
   for (size_t index = 0; index < fleet.size(); ++index) {
     const DonorView& donor = fleet[index];
-    if (!donor.up() || donor.draining || std::ranges::count(request.other_domains, donor.domain) != 0)
-      continue;
+    if (!donor.up() || (donor.draining && !request.despite_drain)) continue;
+    if (std::ranges::count(request.other_domains, donor.domain) != 0) continue;
     if (std::ranges::count(request.holders, index) != 0) continue;
     if (!request.only.empty() && std::ranges::count(request.only, index) == 0) continue;
     reachable = true;
-    if (has_room(donor, request.ceiling)) candidates.push_back(static_cast<DonorIndex>(index));
+    if (has_room(donor, request.ceiling) && has_room_for(donor, request.need))
+      candidates.push_back(static_cast<DonorIndex>(index));
   }
   const auto avoided = [&](DonorIndex donor) { return fleet[donor].avoided(); };
   const auto cut_off = [&](DonorIndex donor) { return std::ranges::count(request.cut_off, donor) != 0; };
   if (request.sound_only) std::erase_if(candidates, avoided);
-  if (!std::ranges::all_of(candidates, cut_off)) std::erase_if(candidates, cut_off);
+  if (request.in_reach_only || !std::ranges::all_of(candidates, cut_off)) std::erase_if(candidates, cut_off);
   if (!std::ranges::all_of(candidates, avoided)) std::erase_if(candidates, avoided);
   if (candidates.empty()) {
     return tl::unexpected(reachable ? channel::Refusal::capacity : channel::Refusal::replicas);

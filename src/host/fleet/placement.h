@@ -26,6 +26,10 @@ namespace farfence::host {
 [[nodiscard]] inline bool has_room(const DonorView& donor, Ceiling ceiling) {
   return room_on(donor, ceiling) != 0;
 }
+// Beyond what is wanted there for greater needs.
+[[nodiscard]] inline bool has_room_for(const DonorView& donor, wire::Need need) {
+  return room_on(donor, wire::kFullCeiling) > donor.wanted.before(need);
+}
 
 // Of the donors that take copies.
 [[nodiscard]] double mean_fill(const FleetView& fleet);
@@ -43,6 +47,9 @@ struct PlacementRequest {
   std::span<const DonorIndex> only;                          // If there are any, no other will do.
   std::optional<DonorList> preferred;  // If the extent is kept with a group: its donors, the best first.
   bool is_new = false;                 // The extent is not yet committed.
+  wire::Need need = wire::Need::further;
+  bool despite_drain = false;
+  bool in_reach_only = false;  // None that is cut off will do.
 };
 
 // Failing a preferred one: a donor drawn at random, which scatters each donor's partners; or a second one, if

@@ -34,7 +34,7 @@ std::optional<DonorList> Placer::preferred_by(const Group& group) const {
   return state_.keeps_groups_together() ? std::optional(group.preferred()) : std::nullopt;
 }
 
-std::set<std::pair<DonorIndex, DonorIndex>> Placer::crowded_pairs() const {
+Pairs Placer::crowded_pairs() const {
   const std::lock_guard lock(state_.mutex);
   if (!state_.keeps_groups_together()) return {};
   absl::flat_hash_map<std::pair<DonorIndex, DonorIndex>, size_t> shared;
@@ -46,7 +46,7 @@ std::set<std::pair<DonorIndex, DonorIndex>> Placer::crowded_pairs() const {
         shared[{one.donor, other.donor}] += &one == &other ? 0 : std::min(one.copies, other.copies);
     }
   }
-  std::set<std::pair<DonorIndex, DonorIndex>> crowded;
+  Pairs crowded;
   for (const auto& [pair, extents] : shared) {
     if (extents >= kGroupsThatCrowd * state_.options.group_extents) crowded.insert(pair);
   }

@@ -8,6 +8,8 @@
 
 namespace farfence::host {
 
+using Pairs = std::set<std::pair<DonorIndex, DonorIndex>>;
+
 // Chooses donors for new copies, by the loads that the whole host knows of.
 class Placer {
  public:
@@ -20,7 +22,7 @@ class Placer {
   [[nodiscard]] std::optional<DonorList> preferred_by(const Group& group) const;
   // The pairs of donors that should get no more of this host's clones, in both orders. If one of a pair dies,
   // the other is the only source for all that they shared.
-  [[nodiscard]] std::set<std::pair<DonorIndex, DonorIndex>> crowded_pairs() const;
+  [[nodiscard]] Pairs crowded_pairs() const;
   void note_full(DonorIndex donor, Ceiling ceiling);
   // A donor that cannot fill its copies stays empty, so its load alone would make it the first choice.
   void note_cut(DonorIndex source, DonorIndex target, Instant now);

@@ -15,8 +15,6 @@ constexpr size_t kMovesAtOnce = 16;
 // Gathering the copies again would take the room away, from this fork and from the next.
 constexpr Duration kTimeApart = 1h;
 
-using Pairs = std::set<std::pair<DonorIndex, DonorIndex>>;
-
 std::vector<DonorIndex> partners_of(std::span<const DonorIndex> donors, const Pairs& pairs) {
   std::vector<DonorIndex> partners;
   for (const auto& [one, other] : pairs) {
@@ -90,9 +88,13 @@ std::optional<Refusal> CloneRoom::step(Instant now) {
   return std::nullopt;
 }
 
-bool CloneRoom::plan() { return (margin_ == Margin::ample && plan_with(margin_)) || plan_with(Margin::none); }
+bool CloneRoom::plan() {
+  const Pairs crowded = fleet_.placer.crowded_pairs();
+  return (margin_ == Margin::ample && plan_with(margin_, crowded)) || plan_with(Margin::none, crowded) ||
+         (!crowded.empty() && plan_with(Margin::none, {}));
+}
 
-bool CloneRoom::plan_with(Margin margin) {
+bool CloneRoom::plan_with(Margin margin, const Pairs& crowded) {
   ceiling_ = claim_.ceiling();
   std::mt19937_64 random(fleet_.next_version());
   // The loads as they would be with every clone, and one more: has_room then means room for two.
@@ -115,7 +117,6 @@ bool CloneRoom::plan_with(Margin margin) {
 
   // One copy of each extent, then the next, so that an extent's moves are far apart.
   planned_.clear();
-  const Pairs crowded = fleet_.placer.crowded_pairs();
   std::map<const Group*, std::optional<DonorList>> preferences;
   for (size_t side = 0; side < map_.wanted(); ++side) {
     for (auto& [extent, donors] : holders) {

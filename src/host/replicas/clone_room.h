@@ -37,7 +37,7 @@ class CloneRoom {
   };
 
   [[nodiscard]] bool plan();
-  [[nodiscard]] bool plan_with(Margin margin);
+  [[nodiscard]] bool plan_with(Margin margin, const Pairs& crowded);
   void start_moves();
   void enter(Stage stage, Instant now);
 

@@ -20,6 +20,7 @@ bool same_for_copies(const DonorView& one, const DonorView& other) {
 
 bool same_but_for_load(DonorView one, const DonorView& other) {
   one.committed_extents = other.committed_extents;
+  one.wanted = other.wanted;
   return one == other;
 }
 
@@ -258,7 +259,10 @@ bool ExtentMap::keep_only(Extent extent, const Copies& kept) {
   Copies rest;
   std::ranges::copy_if(spares(extent), std::back_inserter(rest), is_needless);
   std::ranges::copy_if(copies(extent), std::back_inserter(rest), is_needless);
-  if (rest.empty()) return true;
+  return rest.empty() || give_up_once_proven(extent, rest, kept);
+}
+
+bool ExtentMap::give_up_once_proven(Extent extent, const Copies& rest, const Copies& kept) {
   if (!std::ranges::all_of(kept, &Copy::checked)) return false;
   const auto* doubtful =
       std::ranges::find_if(kept, [&](const Copy& copy) { return unread(extent, copy.id()).any(); });

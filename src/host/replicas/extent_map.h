@@ -145,6 +145,10 @@ class ExtentMap {
   // their domains. They must be complete. False if that has to wait until they have been checked and read
   // back.
   bool keep_only(Extent extent, const Copies& kept);
+  // Likewise, for one copy of three.
+  bool give_up_third(Extent extent, wire::CopyId id, const Copies& kept) {
+    return give_up_once_proven(extent, {*find(extent, id)}, kept);
+  }
 
   // A clone is `unchecked` if its original is.
   void add(Extent extent, CopyRef copy, bool unchecked = false);
@@ -243,6 +247,7 @@ class ExtentMap {
   void enter(Extent extent, const Copy& copy);
   CopyRef vacate(Extent extent, wire::CopyId id);
   void give_up(Extent extent, CopyRef copy, const Copies& kept);
+  bool give_up_once_proven(Extent extent, const Copies& rest, const Copies& kept);
   bool give_up_stranded(Extent extent);
   void set_forgery(Extent extent, size_t slot, Forgery forgery);
   void rely_on_all(Extent extent);

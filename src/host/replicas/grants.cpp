@@ -30,6 +30,7 @@ channel::Refusal Grants::place(Extent extent, const Copies& partners, PlacementR
   if (!placed) return placed.error();
   map_.make_way(extent, partners);
   ask(extent, *placed, request.ceiling);
+  pending_[placed->id].despite_drain = request.despite_drain;
   return channel::Refusal::none;
 }
 
@@ -97,7 +98,7 @@ Instant Grants::send(Outgoing& outgoing, Instant now) {
     return copy == nullptr || copy->donor() != entry.second.donor ||
            (copy->granted && !map_.view()[copy->donor()].up());
   };
-  std::map<std::tuple<DonorIndex, uint32_t, uint64_t>, std::vector<wire::GrantItem>> batches;
+  std::map<std::tuple<DonorIndex, uint32_t, uint64_t, bool>, std::vector<wire::GrantItem>> batches;
   auto entry = pending_.lower_bound(next_);
   for (int seen = 0; seen < kMostAtOnce && entry != pending_.end(); ++seen) {
     if (is_obsolete(*entry)) {
@@ -109,12 +110,12 @@ Instant Grants::send(Outgoing& outgoing, Instant now) {
     if (grant.sendings.count != 0) fleet_.note_unanswered(grant.donor, grant.sendings);
     grant.sendings.add(now);
     const uint32_t ceiling = grant.ceiling.on(map_.view()[grant.donor].capacity_extents);
-    batches[{grant.donor, ceiling, grant.ceiling.reserved_heard}].push_back(grant.item);
+    batches[{grant.donor, ceiling, grant.ceiling.reserved_heard, grant.despite_drain}].push_back(grant.item);
     grant.due = now + kPatience + 4 * fleet_.round_trip(grant.donor);
   }
   next_ = entry != pending_.end() ? entry->first : 0;
   for (const auto& [key, items] : batches) {
-    const auto [donor, ceiling, reserved_heard] = key;
+    const auto [donor, ceiling, reserved_heard, despite_drain] = key;
     for (std::span rest(items); !rest.empty();) {
       const auto batch = rest.first(std::min(rest.size(), wire::kMaxCopiesPerMessage));
       const wire::Header header{.kind = wire::Kind::grant, .count = static_cast<uint16_t>(batch.size())};
@@ -123,7 +124,8 @@ Instant Grants::send(Outgoing& outgoing, Instant now) {
                            .ceiling_millionths = ceiling,
                            .knows_of_drain = map_.view()[donor].draining ? 1U : 0U,
                            .drains_heard = fleet_.room.drains_heard_from(donor),
-                           .reserved_heard = reserved_heard})
+                           .reserved_heard = reserved_heard,
+                           .despite_drain = despite_drain ? 1U : 0U})
           .put_all(batch);
       rest = rest.subspan(batch.size());
     }

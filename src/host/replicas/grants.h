@@ -15,7 +15,9 @@ class Grants {
 
   // Adds a copy in another domain than its `partners`, on a donor of the fleet's choosing.
   channel::Refusal add_copy(Extent extent, const Copies& partners, Ceiling ceiling, Instant now);
-  // The same for an extent that can do without it, so only on a sound donor.
+  // It fills in what the request says of the extent's other copies.
+  channel::Refusal place(Extent extent, const Copies& partners, PlacementRequest request, Instant now);
+  // For an extent that can do without it, so only on a sound donor.
   channel::Refusal add_spare_copy(Extent extent, const Copies& partners, Ceiling ceiling, Instant now);
   channel::Refusal add_moved_copy(Extent extent, const Copies& partners, const Move& move, Instant now);
   void add_copy_on(Extent extent, DonorIndex donor, Ceiling ceiling);
@@ -47,9 +49,9 @@ class Grants {
     Instant due{};
     Sendings sendings;
     bool put_off = false;
+    bool despite_drain = false;
   };
 
-  channel::Refusal place(Extent extent, const Copies& partners, PlacementRequest request, Instant now);
   void ask(Extent extent, CopyRef copy, Ceiling ceiling, const Copy& original = {});
 
   ExtentMap& map_;

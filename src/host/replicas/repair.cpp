@@ -53,7 +53,8 @@ Instant Repair::run(Outgoing& outgoing, Instant now) {
     regrant(queued_unwritten_.extract(queued_unwritten_.begin()).value(), now);
   start_jobs(now);
   if (std::exchange(balance_round_, fleet_.balancer.round()) != balance_round_) start_moves(now);
-  const Instant next = std::min({retry_at_, audits_.send(outgoing, now), send_syncs(outgoing, now)});
+  const Instant next =
+      std::min({retry_at_, clearing_.run(now), audits_.send(outgoing, now), send_syncs(outgoing, now)});
   if (map_.has_changed() || (room_for_grants && !queued_unwritten_.empty())) return now;
   return queued_.empty() && queued_thirds_.empty() && queued_unwritten_.empty()
              ? next
@@ -106,10 +107,22 @@ bool Repair::lacks_only_third(Extent extent) const {
   return map_.wanted() > kLeastCopies && map_.safe(extent) && !map_.whole(extent);
 }
 
-void Repair::reconcile(Extent extent, Instant now) {
+// Granted or not.
+Copies Repair::within_reach(Extent extent) const {
+  Copies up;
+  std::ranges::copy_if(map_.copies(extent), std::back_inserter(up),
+                       [&](const Copy& copy) { return map_.view()[copy.donor()].up(); });
+  return up;
+}
+
+void Repair::unqueue(Extent extent) {
   queued_.erase(extent);
   queued_thirds_.erase(extent);
   queued_unwritten_.erase(extent);
+}
+
+void Repair::reconcile(Extent extent, Instant now) {
+  unqueue(extent);
   if (!map_.committed(extent)) return finish(extent);
   if (map_.take_news_of_stray(extent) && pages_.revive(extent)) {
     inquest_.close(extent);
@@ -122,6 +135,7 @@ void Repair::reconcile(Extent extent, Instant now) {
   relieve(extent, now);
   audits_.consider(extent);
   const Copies kept = keepers(extent);
+  unplaced_.note_partners(extent, kept);
   if (kept.size() == map_.wanted() && are_complete(kept)) {
     const wire::CopyId leaving = map_.leaving(extent);
     map_.clear_waiters(extent);
@@ -142,15 +156,19 @@ void Repair::reconcile(Extent extent, Instant now) {
   if (map_.written(extent) && std::ranges::none_of(copies, &Copy::granted)) lose_all(extent, now);
 
   // A write needs only places to go. The copying can wait to see whether the donor comes back.
-  if (map_.waited_for(extent, Waiter::write) && map_.domains_of(map_.write_targets(extent)) < map_.wanted())
-    add_copies(extent, map_.wanted(), now);
+  const bool write_lacks_places =
+      map_.waited_for(extent, Waiter::write) && map_.domains_of(map_.write_targets(extent)) < map_.wanted();
+  if (write_lacks_places) add_copies(extent, map_.wanted(), now);
   const bool urgent = map_.waited_for(extent, Waiter::read);
   const bool in_grace = std::ranges::any_of(copies, [&](const Copy& copy) {
     const DonorView& donor = map_.view()[copy.donor()];
     return donor.health == Health::silent || donor.expected || (donor.up() && donor.late);
   });
-  if ((in_grace || std::ranges::any_of(kept, &Copy::doubted)) && !urgent) return end_job(extent);
-  const bool can_wait = !urgent && lacks_only_third(extent);
+  if ((in_grace || std::ranges::any_of(kept, &Copy::doubted)) && !urgent) {
+    if (!write_lacks_places) unplaced_.erase(extent);
+    return end_job(extent);
+  }
+  const bool can_wait = rank_of(extent) == wire::SyncRank::third;
   if (can_wait && jobs_.contains(extent) && jobs_[extent].counted == &fleet_.repairs && !jobs_[extent].sync)
     end_job(extent);
   if (urgent || jobs_.contains(extent)) return advance(extent, jobs_[extent], now);
@@ -216,14 +234,33 @@ void Repair::add_copies(Extent extent, size_t count, Instant now) {
         pages_.repair_together(extent, kept, now))
       return retry_later(extent, now);
     const Ceiling ceiling = has_source ? ceiling_beside(kept) : ceiling_without_source();
-    const Refusal refusal = grants_.add_copy(extent, kept, ceiling, now);
-    if (refusal != Refusal::none) {
-      const bool is_third = kept.size() >= kLeastCopies;
-      if (is_third) map_.make_do(extent, true);
-      if (!is_third || map_.waited_for(extent, Waiter::read)) shortage_ = refusal;
-      return retry_later(extent, now);
-    }
+    const Refusal refusal = grants_.place(extent, kept, {.ceiling = ceiling, .need = need_of(extent)}, now);
+    if (refusal != Refusal::none) return do_without(extent, kept, refusal, ceiling, now);
+    unplaced_.erase(extent);
   }
+}
+
+// Of its next copy.
+wire::Need Repair::need_of(Extent extent) const {
+  if (map_.domains_of(within_reach(extent)) >= kLeastCopies) return wire::Need::further;
+  const bool awaited = map_.waited_for(extent, Waiter::write) || map_.waited_for(extent, Waiter::read);
+  return awaited ? wire::Need::awaited : wire::Need::second;
+}
+
+// No donor that stays can take the next copy now. One that drains will do for a second.
+void Repair::do_without(Extent extent, const Copies& kept, Refusal refusal, Ceiling ceiling, Instant now) {
+  if (const wire::Need need = need_of(extent); need != wire::Need::further)
+    grants_.place(extent, within_reach(extent), {.ceiling = ceiling, .need = need, .despite_drain = true},
+                  now);
+  if (refusal == Refusal::capacity && ceiling.millionths == wire::kFullCeiling) {
+    unplaced_.insert(extent, need_of(extent), kept);
+  } else {
+    unplaced_.erase(extent);
+  }
+  const bool is_third = kept.size() >= kLeastCopies;
+  if (need_of(extent) == wire::Need::further) map_.make_do(extent, true);
+  if (!is_third || map_.waited_for(extent, Waiter::read)) shortage_ = refusal;
+  retry_later(extent, now);
 }
 
 void Repair::start_moves(Instant now) {
@@ -252,7 +289,7 @@ void Repair::start_move(Extent extent, std::vector<Move>& moves, Instant now) {
   const wire::CopyId leaving = std::ranges::find(copies, taken.from, &Copy::donor)->id();
   if (fleet_.balancer.claim_move(taken) &&
       grants_.add_moved_copy(extent, all_but(copies, leaving), taken, now) == Refusal::none) {
-    queued_.erase(extent);  // Or its job would be counted twice.
+    unqueue(extent);  // Or its job would be counted twice.
     jobs_[extent] = {.counted = fleet_.repairs.begin() ? &fleet_.repairs : nullptr};
     map_.set_leaving(extent, leaving);
   }
@@ -302,6 +339,7 @@ void Repair::start_sync(Extent extent, const Copy& target, Job& job, Instant now
 
 wire::SyncRank Repair::rank_of(Extent extent) const {
   if (map_.waited_for(extent, Waiter::read)) return wire::SyncRank::awaited;
+  if (clearing_.holds_up_a_repair(extent)) return wire::SyncRank::repair;
   if (lacks_only_third(extent)) return wire::SyncRank::third;
   return map_.safe(extent) ? wire::SyncRank::move : wire::SyncRank::repair;
 }
@@ -345,6 +383,9 @@ void Repair::on_reply(const wire::Header& header, wire::Reader reader, Instant n
 
   if (header.status == wire::Status::no_such_copy) {
     map_.remove(extent, sync->request.copy);
+  } else if (header.status == wire::Status::working) {
+    if (const auto* progress = reader.take<wire::SyncProgress>())
+      go_around(extent, *sync, progress->crawling_source, now);
   } else if (const auto* result = reader.take<wire::SyncResult>();
              result && header.status == wire::Status::ok) {
     finish_sync(extent, *std::exchange(sync, nullptr), *result, now);
@@ -389,11 +430,30 @@ void Repair::find_detour(Extent extent, wire::CopyId stranded, Instant now) {
   const Copy& source = copies.front();
   if (!source.complete || !map_.view()[source.donor()].up()) return;
   fleet_.placer.note_cut(source.donor(), map_.find(extent, stranded)->donor(), now);
+  add_detour(extent, source, /*in_reach_only=*/false, now);
+}
+
+// A path that crawls is left only for one that is not known to. A move can take its time.
+void Repair::go_around(Extent extent, const Sync& sync, wire::CopyId crawling_source, Instant now) {
+  const auto source = std::ranges::find(sync.question.sources, crawling_source, &Copy::id);
+  const Copy& target = *map_.find(extent, sync.request.copy);
+  if (source == sync.question.sources.end() || !source->complete || target.failed_pulls != 0 ||
+      map_.whole(extent))
+    return;
+  fleet_.placer.note_cut(source->donor(), sync.donor(), now);
+  if (add_detour(extent, *source, /*in_reach_only=*/true, now) &&
+      map_.find(extent, sync.request.copy) != nullptr)
+    map_.count_failed_pull(extent, sync.request.copy);
+}
+
+bool Repair::add_detour(Extent extent, const Copy& source, bool in_reach_only, Instant now) {
   Copies partners = keepers(extent);
   partners.erase(std::ranges::remove(partners, false, &Copy::complete).begin(), partners.end());
-  if (partners.size() == map_.wanted()) return;
+  if (partners.size() == map_.wanted()) return false;
   if (partners.empty()) partners.push_back(source);
-  grants_.add_copy(extent, partners, ceiling_beside(partners), now);
+  return grants_.place(extent, partners,
+                       {.ceiling = ceiling_beside(partners), .in_reach_only = in_reach_only},
+                       now) == Refusal::none;
 }
 
 void Repair::lose_all(Extent extent, Instant now) {
@@ -413,6 +473,7 @@ void Repair::lose(Extent extent, const ExtentVersions& versions) {
 
 void Repair::finish(Extent extent) {
   inquest_.close(extent);
+  unplaced_.erase(extent);
   end_job(extent);
 }
 

@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "host/replicas/audits.h"
+#include "host/replicas/clearing.h"
 #include "host/replicas/extent_ring.h"
-#include "host/replicas/grants.h"
 #include "host/replicas/inquest.h"
 
 namespace farfence::host {
@@ -46,14 +46,18 @@ class Repair {
   };
 
   void reconcile(Extent extent, Instant now);
+  void unqueue(Extent extent);
   void regrant(Extent extent, Instant now);
   [[nodiscard]] Copies keepers(Extent extent) const;
   [[nodiscard]] Copies to_complete(Extent extent) const;
+  [[nodiscard]] Copies within_reach(Extent extent) const;
   void relieve(Extent extent, Instant now);
   [[nodiscard]] bool lacks_only_third(Extent extent) const;
   Ceiling ceiling_without_source();
   Ceiling ceiling_beside(const Copies& partners);
   void add_copies(Extent extent, size_t count, Instant now);
+  [[nodiscard]] wire::Need need_of(Extent extent) const;
+  void do_without(Extent extent, const Copies& kept, channel::Refusal refusal, Ceiling ceiling, Instant now);
   void add_next_copies(Extent extent, Instant now);
   void start_jobs(Instant now);
   void start_jobs(ExtentRing& queue, JobBound& bound, wire::SyncRank rank, ptrdiff_t most, Instant now);
@@ -66,6 +70,8 @@ class Repair {
   Instant ask_for(Extent extent, Sync& sync, Outgoing& outgoing, Instant now);
   void finish_sync(Extent extent, const Sync& sync, const wire::SyncResult& result, Instant now);
   void find_detour(Extent extent, wire::CopyId stranded, Instant now);
+  void go_around(Extent extent, const Sync& sync, wire::CopyId crawling_source, Instant now);
+  bool add_detour(Extent extent, const Copy& source, bool in_reach_only, Instant now);
   void lose_all(Extent extent, Instant now);
   void lose(Extent extent, const ExtentVersions& versions);
   void finish(Extent extent);
@@ -78,6 +84,8 @@ class Repair {
   StoredPages& pages_;
   Inquest inquest_{map_, fleet_};
   Audits audits_{map_, fleet_, pages_};
+  Unplaced unplaced_{map_, fleet_.wants};
+  Clearing clearing_{map_, grants_, fleet_.wants};
 
   std::map<Extent, Job> jobs_;
   ExtentRing queued_;                         // For a job.

@@ -1,7 +1,5 @@
 """In a full fleet with racks, second copies get room before third ones, and third ones get what was promised."""
 
-import pytest
-
 from actors import BLOCK, Service
 from fleets import FOUR_RACKS, assert_dwindles, assert_repaired, await_memory, holds_within, loads, lose, may_stop
 from fleets import fullest, mib_of
@@ -22,7 +20,6 @@ def lose_rack_while_away(rig, rack, host, donor_mib):
         await_down(rig, donor, host)
 
 
-@pytest.mark.known_bug("third-copies-take-the-room-of-second", shows="have one copy", depends_on_timing=True)
 def test_donors_rescue_second_copies_before_third_ones(make_rig):
     rig = make_rig(**FOUR_RACKS, donor_mib=128)
     await_memory(rig)
@@ -32,7 +29,6 @@ def test_donors_rescue_second_copies_before_third_ones(make_rig):
     assert_repaired(rig)
 
 
-@pytest.mark.known_bug("third-copies-take-the-room-of-second", shows="have one copy", depends_on_timing=True)
 def test_third_copies_leave_room_for_the_second_ones_of_an_absent_host(make_rig):
     rig = make_rig(**FOUR_RACKS, donor_mib=128, hosts=2)
     await_memory(rig)
@@ -44,7 +40,6 @@ def test_third_copies_leave_room_for_the_second_ones_of_an_absent_host(make_rig)
     assert_repaired(rig)
 
 
-@pytest.mark.known_bug("nothing-makes-way-for-third-copies", shows="lack their third copy", depends_on_timing=True)
 def test_third_copies_return_after_a_stop_that_was_called_safe(make_rig):
     rig = make_rig(**FOUR_RACKS, donor_mib=128)
     await_memory(rig)

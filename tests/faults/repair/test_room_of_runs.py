@@ -83,7 +83,6 @@ def test_a_service_has_its_room_whatever_its_user_has_taken_since(make_rig):
     service.do("take 64")
 
 
-@pytest.mark.known_bug("new-host-takes-the-room-for-repair", shows="have one copy", depends_on_timing=True)
 def test_a_host_that_boots_after_a_loss_leaves_a_paused_hosts_runs_their_room_for_repair(make_rig):
     rig = make_rig(donor_mib=96)
     await_memory(rig)

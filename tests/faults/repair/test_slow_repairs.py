@@ -27,7 +27,6 @@ def assert_on_course(rig, watch):
         assert slow_spells < 2, f"at this pace the repair takes {needed:.0f} s"
 
 
-@pytest.mark.known_bug("repair-that-needs-moves-crawls", shows="at this pace the repair takes", depends_on_timing=True)
 def test_a_repair_that_needs_moves_is_on_course_for_ten_minutes(make_rig):
     rig = make_rig(donors=6, domains="abcabc", donor_mib=186 << 10, unbacked=True)
     for _ in range(3):
@@ -37,7 +36,6 @@ def test_a_repair_that_needs_moves_is_on_course_for_ten_minutes(make_rig):
     assert_on_course(rig, watch=3)
 
 
-@pytest.mark.known_bug("repair-that-needs-moves-crawls", shows="a write waited", depends_on_timing=True)
 def test_writes_go_on_during_a_repair_that_needs_moves(make_rig):
     rig = make_rig(donors=6, domains="abcabc", donor_mib=14 << 10, unbacked=True)
     services = [Service(rig, "service", f"fill 1024 {BLOCK}", limit="512K") for _ in range(26)]
@@ -53,7 +51,6 @@ def test_writes_go_on_during_a_repair_that_needs_moves(make_rig):
     wait_until(is_repaired, 120)
 
 
-@pytest.mark.known_bug("one-path-repairs-a-whole-group", shows="the sizing rule allows")
 def test_the_repair_of_one_large_group_keeps_to_the_sizing_rule(make_rig):
     donors, bytes_a_second = 20, 100e6 / 8
     rig = make_rig(donors=donors, donor_mib=256, unbacked=True)
@@ -65,7 +62,6 @@ def test_the_repair_of_one_large_group_keeps_to_the_sizing_rule(make_rig):
     assert holds_within(allowed, lambda: mib_of(rig, "single_copy") == 0), f"the sizing rule allows {allowed:.0f} s"
 
 
-@pytest.mark.known_bug("one-path-repairs-a-whole-group", shows="over the lossy path", depends_on_timing=True)
 def test_a_repair_goes_around_a_lossy_path_between_two_donors(make_rig):
     execute("ip link set lo mtu 1500 gso_max_segs 1".split())
     rig = make_rig(donors=9, domains="abc" * 3, donor_mib=192)

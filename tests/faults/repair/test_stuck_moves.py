@@ -10,7 +10,6 @@ from fleets import assert_repaired, reboot_slowly, slow_down_donors
 from hosts.test_reboots import command_to_free_boots
 
 
-@pytest.mark.known_bug("rebooted-donor-stays-empty", shows="have yet to move back", depends_on_timing=True)
 def test_a_rebooted_donor_is_filled_again_in_a_full_fleet_with_groups(make_rig):
     rig = make_rig(**FOUR_RACKS, donor_mib=256, cache="256M")
     await_memory(rig)
@@ -20,7 +19,6 @@ def test_a_rebooted_donor_is_filled_again_in_a_full_fleet_with_groups(make_rig):
     assert_dwindles(lambda: 160 - loads(rig)["donor0"], "have yet to move back")
 
 
-@pytest.mark.known_bug("shrinking-stops-at-the-mean", shows="have yet to leave")
 def test_a_donor_shrinks_though_only_one_other_may_take_its_copies(make_rig):
     rig = make_rig(donors=5, donor_mib=192, domains="abcab")
     await_memory(rig)
@@ -29,7 +27,6 @@ def test_a_donor_shrinks_though_only_one_other_may_take_its_copies(make_rig):
     service.do("read")
 
 
-@pytest.mark.known_bug("tiny-donor-stops-all-moves", shows="have yet to (leave|arrive)")
 @pytest.mark.parametrize("change", ["shrinking", "joining"])
 def test_copies_move_beside_a_donor_of_the_least_size(make_rig, change):
     rig = make_rig(donors=5, donor_mib=[4, 256, 256, 256, 256])
@@ -45,7 +42,6 @@ def test_copies_move_beside_a_donor_of_the_least_size(make_rig, change):
     job.do("read")
 
 
-@pytest.mark.known_bug("stale-counts-hold-room", shows="only once the ended boot was freed", depends_on_timing=True)
 def test_copies_make_way_for_a_write_after_a_host_crashed_beside_a_dead_donor(make_rig):
     rig = make_rig(hosts=2, donor_mib=[8192, 8192, 7800], unbacked=True)
     victim = Actor(rig, "victim", "fill 24", limit="4M", host=1)
@@ -73,7 +69,6 @@ def test_copies_make_way_for_a_write_after_a_host_crashed_beside_a_dead_donor(ma
     assert gained <= freed + 8, f"{gained - freed} MiB of free room were granted only once the ended boot was freed"
 
 
-@pytest.mark.known_bug("stale-counts-hold-room", shows="empty donors granted only", depends_on_timing=True)
 def test_room_returns_though_the_daemon_dies_just_after_its_job(make_rig):
     rig = make_rig(hosts=2, donor_mib=128)
     for attempt in range(1, 5):
@@ -95,7 +90,6 @@ def test_room_returns_though_the_daemon_dies_just_after_its_job(make_rig):
         rig.wait_for(lambda status: status["committed_bytes"] == 0)
 
 
-@pytest.mark.known_bug("crowded-pairs-refuse-a-fork", shows="a small fork was refused", depends_on_timing=True)
 def test_a_small_fork_finds_room_though_most_pairs_of_donors_are_crowded(make_rig):
     rig = make_rig(donors=9, domains="abc" * 3, donor_mib=4096, unbacked=True, cache="128M", group_size="16M")
     for _ in range(6):
@@ -109,7 +103,6 @@ def test_a_small_fork_finds_room_though_most_pairs_of_donors_are_crowded(make_ri
         rig.wait_for(lambda status: status["committed_bytes"] == 0)
 
 
-@pytest.mark.known_bug("draining-donor-takes-no-repair", shows="have one copy", depends_on_timing=True)
 def test_a_draining_donor_takes_the_copies_that_have_nowhere_else_to_go(make_rig):
     rig = make_rig(donors=3, donor_mib=256)
     job = Actor(rig, "job", "fill 64", "read", limit="4M")
