@@ -44,7 +44,6 @@ add_library(farfence_pager STATIC
   paging/parents_copies.cpp
   paging/partition.cpp
   paging/room/charge.cpp
-  paging/room/relatives.cpp
   paging/room/write_room.cpp
   pools/pool.cpp
   pools/pooled_partition.cpp
@@ -57,7 +56,6 @@ add_library(farfence_pager STATIC
   replicas/extent_map.cpp
   replicas/grants.cpp
   replicas/inquest.cpp
-  replicas/parting.cpp
   replicas/repair.cpp
   state/records.cpp)
 target_link_libraries(farfence_pager PUBLIC
