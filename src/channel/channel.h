@@ -89,7 +89,7 @@ enum class Call : uint32_t {
   fork_confirm,     // The answer's value is the ticket, if orders have been stopped ever since fork_begin.
   fork_try,         // As fork_begin, but it answers with no ticket rather than wait long for repair.
   lock,             // The answer's value is 1 if the process may have `locked_pages` locked.
-  fork_tidy,        // Comes before a fork. A flush of everything, if that would save the child much room.
+  fork_tidy,        // Does nothing. Only release 0.6.0 asks for it.
   no_addresses,  // The arena has no place for so many bytes. It is refused, so that it is told and counted.
 };
 

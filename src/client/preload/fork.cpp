@@ -167,10 +167,9 @@ void end_fork(HostLink& host) {
 std::optional<uint64_t> freeze(Attachment& attachment, const Arguments& arguments, channel::Call begin) {
   HostLink& host = attachment.host;
   channel::Channel& channel = host.evictor.channel();
-  if (channel.commits_on_touch) host.call(channel::Call::fork_tidy, {0, kArenaPages});
   for (;; end_fork(host)) {
     if (channel.commits_on_touch)
-      dirty_own_words(attachment.arena, arguments);  // So that they keep their room.
+      dirty_own_words(attachment.arena, arguments);  // So that they have room by the snapshot.
     if (host.call(begin) != FARFENCE_OK) return std::nullopt;
     const uint64_t ticket = channel.mailbox.value;
     if (ticket == 0) return ticket;

@@ -90,7 +90,6 @@ class Fleet {
   ThirdCopies& thirds() { return state_.thirds; }
 
   wire::Version next_version() { return ++state_.record.last_version; }
-  [[nodiscard]] wire::CopyId last_copy() const { return state_.record.last_copy; }
   [[nodiscard]] uint64_t last_fork() const { return state_.record.last_fork; }
   uint64_t next_fork() { return ++state_.record.last_fork; }
 

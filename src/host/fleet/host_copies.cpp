@@ -4,11 +4,9 @@
 
 namespace farfence::host {
 
-CopyRef HostCopies::add_on(DonorIndex donor, bool takes_room) {
+CopyRef HostCopies::add_on(DonorIndex donor) {
   const std::lock_guard lock(state_.mutex);
-  const CopyRef copy = register_copy(donor);
-  if (!takes_room) --state_.view[donor].committed_extents;
-  return copy;
+  return register_copy(donor);
 }
 
 // Many threads do this at once, while processes that are served already need the lock too.

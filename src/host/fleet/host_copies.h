@@ -22,7 +22,7 @@ class HostCopies {
       : state_(state), watch_(watch), registers_(state.view.size()) {}
 
   // A new copy is this host's until it is released, even if its grant is never asked for.
-  CopyRef add_on(DonorIndex donor, bool takes_room = true);
+  CopyRef add_on(DonorIndex donor);
   void restore(std::span<const CopyRef> copies);
   // For a copy that nothing rests on.
   void release(CopyRef copy);

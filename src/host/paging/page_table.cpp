@@ -104,12 +104,19 @@ void PageTable::follow(Page page, PageState before, PageState state) {
   state == PageState::absent ? --held_in(extent_of(page)) : ++count_of(state);
   inherited.on_change(page, before, state);
   if (before == PageState::absent) mark_used(page);
+  if (state == PageState::unprotecting || is_newer_here(state)) note_change(extent_of(page));
   if (is_newer_here(before) != is_newer_here(state) && version(page) == 0)
     unstored_ += is_newer_here(state) ? 1 : -1;
   // The process takes a resident page that is not unprotected for a clean one, so the order matters.
   if (!is_mapped_dirty(before) && is_mapped_dirty(state)) channel_.unprotected.set(page, true);
   if (is_mapped(before) != is_mapped(state)) channel_.resident.set(page, is_mapped(state));
   if (is_mapped_dirty(before) && !is_mapped_dirty(state)) channel_.unprotected.set(page, false);
+}
+
+void PageTable::note_change(Extent extent) {
+  if (changed(extent) || !map_.committed(extent)) return;
+  record_.extents[extent].shared_since = 0;
+  changed(extent) = true;
 }
 
 void PageTable::anticipate(Page page) const {
@@ -173,14 +180,6 @@ void PageTable::relied_on(Extent extent, ExtentVersions& versions) const {
     const Page page = first_page_of(extent) + offset;
     versions[offset] = is_newer_here(state(page)) || version(page) == kLostVersion ? 0 : version(page);
   }
-}
-
-bool PageTable::may_have_changed(Extent extent) const {
-  if (!holds_any(extent)) return false;
-  for (Page page = first_page_of(extent); page < first_page_of(extent + 1); ++page) {
-    if (const PageState now = state(page); is_newer_here(now) || is_in_call(now)) return true;
-  }
-  return false;
 }
 
 void PageTable::list_resident(Extent extent, std::vector<ResidentRun>& runs) const {

@@ -87,8 +87,9 @@ class PageTable {
   }
   // False if every page of the extent is absent.
   [[nodiscard]] bool holds_any(Extent extent) const { return held_in(extent) != 0; }
-  // Whether any page is newer here than on the donors, or may be about to become so.
-  [[nodiscard]] bool may_have_changed(Extent extent) const;
+  // Whether any page has been writable since `forget_changes`. Unlike `written`, that counts pages of zeros.
+  [[nodiscard]] bool may_have_changed(Extent extent) const { return changed(extent); }
+  void forget_changes(Extent extent) { changed(extent) = false; }
   [[nodiscard]] int frames_in(Extent extent) const { return held_in(extent); }
 
   // While the gate is open, these may leave out pages that are just changing their state. `held` never does.
@@ -137,6 +138,10 @@ class PageTable {
   [[nodiscard]] std::atomic<uint16_t>& held_in(Extent extent) const {
     return held_by_extent_.as<std::atomic<uint16_t>>()[extent];
   }
+  [[nodiscard]] std::atomic<bool>& changed(Extent extent) const {
+    return changed_by_extent_.as<std::atomic<bool>>()[extent];
+  }
+  void note_change(Extent extent);
   std::atomic<int32_t>& count_of(PageState state) { return counts_[static_cast<size_t>(state)]; }
   // Brings all else in line with a change of state, but for the count of absent pages.
   void follow(Page page, PageState before, PageState state);
@@ -146,6 +151,7 @@ class PageTable {
   channel::Channel& channel_;
   Mapping words_ = Mapping::zeroed(kArenaPages);
   Mapping held_by_extent_ = Mapping::zeroed(kArenaExtents * sizeof(uint16_t));
+  Mapping changed_by_extent_ = Mapping::zeroed(kArenaExtents * sizeof(bool));
   uint64_t lost_ = 0;
   PartitionRecord* child_ = nullptr;
   Page copied_ = 0;  // It has the versions before this.

@@ -72,7 +72,7 @@ void Partition::adopt(Page page, bool dirty) {
   }
   // A page that the process has moved here may have brought its protection along.
   const bool arriving = context_.channel.holds.stop(page, /*write=*/false);
-  dirty |= (arriving && context_.has_room(page)) || context_.table.version(page) == kLostVersion;
+  dirty |= arriving || context_.table.version(page) == kLostVersion;
   context_.admit(page, dirty && context_.committed(page), Arrival::fresh);
 }
 
@@ -241,7 +241,6 @@ void Partition::maintain(Lane& lane, Instant now) {
   due = std::min(due, use_link(lane, shipment, now));
   due = std::min({due, outbox_.review(now), repair_.run(lane.outgoing, now)});
   due = std::min({due, read_back_.step(lane, now), context_.replicas.grants.send(lane.outgoing, now)});
-  relatives_.step(now);
   // If eviction is due already, it waits for something that wakes upkeep by itself.
   constexpr int64_t kMostUnread = 128;
   const int64_t until_eviction = eviction_.frames_until_due(now);
@@ -460,7 +459,7 @@ PartitionReport Partition::report() {
                          .shortage = repair_.shortage(),
                          .reads_blocked = loader_.blocked(),
                          .pages_in_doubt = repair_.in_doubt()};
-  report.committed_extents = map.count_with_room() + relatives_.counted();
+  report.committed_extents = map.count_committed();
   report.three_copy_extents = map.wanted() > kLeastCopies ? report.committed_extents : 0;
   report.extents_by_donors = map.totals().by_donors;
   report.written_pages = context_.table.written_pages();

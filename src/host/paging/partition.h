@@ -120,9 +120,6 @@ class Partition final : private StoredPages {
   void publish_statistics();
   void relied_on(Extent extent, ExtentVersions& versions) const override;
   void lose(Page page, wire::Version version) override;
-  bool repair_together(Extent extent, const Copies& kept, Instant now) override {
-    return relatives_.repair_together(extent, kept, now);
-  }
   bool revive(Extent extent) override { return context_.table.revive(extent); }
 
   Mutex mutex_{*this};
@@ -134,11 +131,10 @@ class Partition final : private StoredPages {
   Prefetch prefetch_{context_, loader_, eviction_};
   FrameQueue frame_queue_{context_};
   Charge charge_{context_};
-  Relatives relatives_{context_, charge_};
-  WriteRoom room_{context_, charge_, relatives_};
+  WriteRoom room_{context_, charge_};
   Faults faults_{context_, loader_, outbox_, eviction_, prefetch_, room_};
   Repair repair_;
-  Calls calls_{context_, loader_, outbox_, eviction_, repair_, charge_, relatives_, room_};
+  Calls calls_{context_, loader_, outbox_, eviction_, repair_, charge_, room_};
   alignas(64) std::atomic<Instant> demand_due_{};
   std::atomic<Instant> hedge_due_ = kNever;  // It counts only while some page is loading.
   std::atomic<Instant> upkeep_due_{};

@@ -7,7 +7,6 @@
 #include "channel/attach.h"
 #include "host/fleet/run_room.h"
 #include "host/paging/paging_cap.h"
-#include "host/paging/room/shares.h"
 #include "host/paging/run_waits.h"
 #include "host/pools/appetite.h"
 
@@ -33,7 +32,6 @@ struct RunTerms {
   std::shared_ptr<UserTerms> user = std::make_shared<UserTerms>();
   std::function<void(channel::Refusal, std::string_view reason)> on_refusal;  // May be empty.
   std::function<void()> on_lost_page = [] {};
-  Shares shares;
   PagingCap fetch_cap;
   PagingCap write_cap;
   alignas(64) Appetite appetite;

@@ -69,7 +69,7 @@ Instant Audits::ask(Topic topic, Queue& queue, Outgoing& outgoing, Instant now) 
   wire::Writer& writer = outgoing.add(map_.view()[topic.donor].address, Traffic::bulk, header)
                              .put(wire::Audit{.last_version = queue.last_version, .depth = topic.depth});
   for (const Asked& asked : queue.asked) {
-    wire::AuditItem item{.copy = asked.copy.id, .needs_room = map_.has_room(asked.extent) ? 1U : 0U};
+    wire::AuditItem item{.copy = asked.copy.id};
     for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
       if (asked.wanted[offset] != 0) wire::set_bit(item.wanted, offset);
     }

@@ -77,7 +77,7 @@ std::optional<Refusal> CloneRoom::step(Instant now) {
     enter(Stage::moving, now);
     return std::nullopt;
   }
-  if (fleet_.room.may_fit_later(map_.count_with_room(), map_.wanted())) {
+  if (fleet_.room.may_fit_later(map_.count_committed(), map_.wanted())) {
     enter(Stage::asking, now + Commitment::kRestWhileDonorsGrow);
     standstill_.end();
     return std::nullopt;
@@ -101,7 +101,7 @@ bool CloneRoom::plan_with(Margin margin) {
   std::map<Extent, std::vector<DonorIndex>> holders;
   for (const Extent extent : map_.open_extents()) {
     const Copies copies = map_.read_order(extent);
-    if (copies.size() < map_.wanted() || map_.shared(extent)) continue;
+    if (copies.size() < map_.wanted()) continue;
     std::vector<DonorIndex>& donors = holders[extent];
     for (const Copy& copy : std::span(copies).first(map_.wanted())) {
       donors.push_back(copy.donor());

@@ -59,7 +59,6 @@ ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), f
     }
     open_.insert(open_.end(), extent);
     states()[extent].committed = true;
-    states()[extent].shared = stored.shared_since != 0;
     for (size_t slot = 0; slot < kMaxCopies; ++slot) {
       const CopyRef copy = stored.copies[slot];
       if (copy.id == 0) continue;
@@ -81,11 +80,11 @@ ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), f
 }
 
 void ExtentMap::draw_on(SharedRoom room) {
-  if (!std::exchange(run_room_, std::move(room))) run_room_->used += room_counted_;
+  if (!std::exchange(run_room_, std::move(room))) run_room_->used += count_committed();
 }
 
 ExtentMap::~ExtentMap() {
-  count_room(-static_cast<int64_t>(count_with_room()));
+  count_room(-static_cast<int64_t>(count_committed()));
   fleet_.count_single(-static_cast<int64_t>(totals_.single_copy));
   fleet_.count_unchecked(-static_cast<int64_t>(totals_.unchecked));
   if (wanted() == kLeastCopies) return;
@@ -310,12 +309,6 @@ void ExtentMap::open(Extent extent) {
 void ExtentMap::commit(Extent extent) {
   record_.extents[extent].committed = true;
   states()[extent].committed = true;
-  note_change(extent);
-}
-
-void ExtentMap::set_shared_since(Extent extent, uint64_t fork) {
-  record_.extents[extent].shared_since = fork;
-  states()[extent].shared = fork != 0;
   note_change(extent);
 }
 
@@ -631,7 +624,6 @@ ExtentTotals ExtentMap::totals() const {
 
 ExtentMap::Exposure ExtentMap::exposure_of(Extent extent) const {
   Exposure exposure{.committed = committed(extent), .single = committed(extent) && !safe(extent)};
-  exposure.shared = exposure.committed && shared(extent);
   exposure.unchecked = exposure.committed && std::ranges::any_of(copies_up(extent), &Copy::unchecked);
   if (exposure.committed) exposure.donors = donors_of(extent);
   if (exposure.committed) exposure.holders = holders_of(extent);
@@ -684,14 +676,13 @@ void ExtentMap::count(const Exposure& exposure, int sign) {
   totals_.single_copy += exposure.single ? sign : 0;
   totals_.sourceless += exposure.sourceless ? sign : 0;
   totals_.unchecked += exposure.unchecked ? sign : 0;
-  totals_.shared += exposure.shared ? sign : 0;
   if (exposure.committed && wanted() > kLeastCopies) {
     totals_.missing_third += exposure.missing_third ? sign : 0;
     out_of_reach_ += int64_t{sign} * exposure.out_of_reach;
     fleet_.thirds().missing += exposure.missing_third ? sign : 0;
     fleet_.thirds().out_of_reach += int64_t{sign} * exposure.out_of_reach;
   }
-  if (exposure.committed && !exposure.shared) count_room(sign);
+  if (exposure.committed) count_room(sign);
   if (exposure.single) fleet_.count_single(sign);
   if (exposure.unchecked) fleet_.count_unchecked(sign);
   for (const DonorIndex donor : std::span(exposure.sole).first(exposure.sole_count)) {
@@ -700,7 +691,6 @@ void ExtentMap::count(const Exposure& exposure, int sign) {
 }
 
 void ExtentMap::count_room(int64_t extents) {
-  room_counted_ += extents;
   if (run_room_) run_room_->used += extents;
   fleet_.count_committed(extents);
   if (wanted() > kLeastCopies) fleet_.thirds().wanted += extents;

@@ -46,7 +46,6 @@ using DonorSet = std::array<DonorIndex, kMaxCopies>;
 
 struct ExtentTotals {
   uint64_t committed = 0;
-  uint64_t shared = 0;
   uint64_t single_copy = 0;    // Committed, and not safe.
   uint64_t sourceless = 0;     // Those of them with no complete copy up. Any absent donor may have a stray.
   uint64_t unchecked = 0;      // With such a copy on a donor that is up.
@@ -95,14 +94,7 @@ class ExtentMap {
   void draw_on(SharedRoom room);
   [[nodiscard]] const SharedRoom& run_room() const { return run_room_; }
   [[nodiscard]] bool committed(Extent extent) const { return states()[extent].committed; }
-  // A committed extent either has room for writes, or is shared: see Relatives.
-  [[nodiscard]] bool has_room(Extent extent) const { return committed(extent) && !states()[extent].shared; }
-  [[nodiscard]] bool shared(Extent extent) const { return states()[extent].shared; }
-  void set_shared_since(Extent extent, uint64_t fork);
   [[nodiscard]] uint64_t count_committed() const { return totals_.committed; }
-  [[nodiscard]] uint64_t count_with_room() const { return totals_.committed - totals_.shared; }
-  // Tells the fleet of extents that take room. The map does so itself for those that are not shared.
-  void count_room(int64_t extents);
   [[nodiscard]] bool written(Extent extent) const { return record_.extents[extent].written; }
   [[nodiscard]] ExtentTotals totals() const;
   void open(Extent extent);
@@ -191,7 +183,6 @@ class ExtentMap {
   // An extent's part in the totals.
   struct Exposure {
     bool committed;
-    bool shared;
     bool single;
     bool sourceless;
     bool unchecked;
@@ -209,7 +200,6 @@ class ExtentMap {
     Exposure exposure;
     std::array<CopyRef, 2> best;  // To read, and any that is as good. Accessed atomically.
     bool committed;
-    bool shared;
     bool changed;
     bool has_new_stray;
     bool makes_do;
@@ -235,6 +225,7 @@ class ExtentMap {
   [[nodiscard]] DonorSet donors_of(Extent extent) const;
   [[nodiscard]] DonorSet holders_of(Extent extent) const;
   void count(const Exposure& exposure, int sign);
+  void count_room(int64_t extents);
   [[nodiscard]] bool may_have_lost_pages(Extent extent, const DonorView& was, const DonorView& is) const;
   [[nodiscard]] bool may_share_pages(Extent extent, uint64_t ticket) const;
   void doubt(Extent extent, wire::CopyId id);
@@ -250,7 +241,6 @@ class ExtentMap {
   PartitionRecord& record_;
   Fleet& fleet_;
   SharedRoom run_room_;
-  int64_t room_counted_ = 0;
   ProcessGroups groups_ = fleet_.groups_for(record_);
   Mapping states_ = Mapping::zeroed(sizeof(State) * kArenaExtents);
   absl::btree_set<Extent> open_;

@@ -212,9 +212,6 @@ void Repair::add_copies(Extent extent, size_t count, Instant now) {
   const bool has_source = std::ranges::any_of(
       map_.copies(extent), [&](const Copy& copy) { return copy.complete && map_.view()[copy.donor()].up(); });
   for (Copies kept = keepers(extent); kept.size() < count; kept = keepers(extent)) {
-    if (map_.shared(extent) && !map_.waited_for(extent, Waiter::write) &&
-        pages_.repair_together(extent, kept, now))
-      return retry_later(extent, now);
     const Ceiling ceiling = has_source ? ceiling_beside(kept) : ceiling_without_source();
     const Refusal refusal = grants_.add_copy(extent, kept, ceiling, now);
     if (refusal != Refusal::none) {
@@ -246,7 +243,7 @@ void Repair::start_move(Extent extent, std::vector<Move>& moves, Instant now) {
            std::ranges::count(copies, offer.only_room, domain_of) == 0 &&
            (!offer.group || offer.group.get() == &map_.groups().of(extent));
   });
-  if (move == moves.end() || !map_.has_room(extent) || !map_.whole(extent) || jobs_.contains(extent)) return;
+  if (move == moves.end() || !map_.committed(extent) || !map_.whole(extent) || jobs_.contains(extent)) return;
   const Move taken = std::move(*move);
   moves.erase(move);
   const wire::CopyId leaving = std::ranges::find(copies, taken.from, &Copy::donor)->id();
@@ -284,7 +281,6 @@ void Repair::start_sync(Extent extent, const Copy& target, Job& job, Instant now
   sync.request.copy = target.id();
   sync.request.ticket = wire::ticket_of(map_.first_ticket(), extent);
   sync.request.depth = target.unfilled ? wire::Depth::pages : wire::Depth::labels;
-  sync.request.needs_room = map_.has_room(extent) ? 1 : 0;
   pages_.relied_on(extent, sync.request.wanted);
   sync.question = inquest_.question_for(extent, target, turn_);
   if (target.unfilled &&

@@ -18,8 +18,6 @@ class StoredPages {
   virtual void lose(Page page, wire::Version version) = 0;
   // Another holder has turned up. Returns whether lost pages are relied on again.
   virtual bool revive(Extent /*extent*/) { return false; }
-  // See Relatives.
-  virtual bool repair_together(Extent /*extent*/, const Copies& /*kept*/, Instant /*now*/) { return false; }
 };
 
 }  // namespace farfence::host

@@ -85,7 +85,8 @@ struct alignas(64) ExtentRecord {
   std::atomic<uint8_t> suspect_copies;  // A bit for each of `copies` that counts only once it is read back.
   channel::Spare<5> spare;
   std::array<std::atomic<CopyRef>, kMaxCopies> copies;  // Each is recorded before its grant is asked for.
-  std::atomic<uint64_t> shared_since;  // The fork that made its copies read-only. Zero while it has room.
+  // Only release 0.6.0 sets it, for relatives' extents that are alike. So any change to a page clears it.
+  std::atomic<uint64_t> shared_since;
 };
 
 // The version of a page that no donor has any more.

@@ -29,14 +29,13 @@ Extent extent_after(PageRange pages) { return extent_of(pages.end() + kExtentPag
 }  // namespace
 
 Calls::Calls(Context& context, Loader& loader, Outbox& outbox, Eviction& eviction, const Repair& repair,
-             Charge& charge, Relatives& relatives, WriteRoom& room)
+             Charge& charge, WriteRoom& room)
     : context_(context),
       loader_(loader),
       outbox_(outbox),
       eviction_(eviction),
       repair_(repair),
       charge_(charge),
-      relatives_(relatives),
       room_(room) {}
 
 void Calls::accept() {
@@ -105,9 +104,7 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
     case Kind::release:
       return discard(call);
     case Kind::fork_tidy:
-      if (!is_worth_tidying()) return Refusal::none;
-      call.kind = Kind::flush;
-      [[fallthrough]];
+      return Refusal::none;
     case Kind::flush:
       return flush(call);
     case Kind::take_in:
@@ -165,18 +162,14 @@ Calls::Verdict Calls::try_commit(Call& call, Instant now) {
   std::vector<Extent>& missing = call.missing;
   if (!std::exchange(call.begun, true)) {
     missing.clear();
-    call.shared.clear();
     for (Page page = call.pages.first; page < call.pages.end(); page = first_page_of(extent_of(page) + 1)) {
       if (!context_.committed(page)) missing.push_back(extent_of(page));
-      if (context_.map.shared(extent_of(page))) call.shared.push_back(extent_of(page));
     }
     room_.keep_all();
-    charge_.expect(missing.size() + relatives_.cost_of(call.shared));
+    charge_.expect(missing.size());
     if (const Result<> allowed = charge_.check_limits(); !allowed)
       return refuse(call, Refusal::limit, allowed.error());
   }
-  if (const Verdict parted = relatives_.part(call.shared, now); parted != Refusal::none) return parted;
-  call.shared.clear();
   const size_t first = call.backed;
   while (call.backed != missing.size() && budget_.spend()) ++call.backed;
   const auto some = std::span(missing).subspan(first, call.backed - first);
@@ -279,7 +272,6 @@ void Calls::release(PageRange pages) {
   const Extent first = extent_of(pages.first + kExtentPages - 1);
   for (auto at = open.lower_bound(first); at != open.end() && *at < extent_of(pages.end());
        at = open.lower_bound(first)) {
-    relatives_.leave(*at);
     context_.map.close(*at);
   }
   context_.replicas.unback_closed(first, extent_of(pages.end()));
@@ -311,18 +303,6 @@ Calls::Verdict Calls::take_in(PageRange pages) {
   return eviction_.short_of_replicas() && context_.free_frames() == 0 ? Verdict() : Refusal::none;
 }
 
-// Each child of a pool would take room for the dirty pages, and write them back. But a lone child is likely
-// to call exec, and a service needs its pages.
-bool Calls::is_worth_tidying() const {
-  constexpr int kFewExtents = 8;
-  if (context_.run.latency_class || context_.frames.reserved() != 0 || !relatives_.any_living()) return false;
-  int changed = 0;
-  return std::ranges::any_of(context_.map.open_extents(), [&](Extent extent) {
-    return context_.map.has_room(extent) && context_.table.may_have_changed(extent) &&
-           ++changed > kFewExtents;
-  });
-}
-
 // Forks that overlap share one wait, and its verdict.
 Refusal Calls::look_before_fork(Call& call, Instant now) {
   if (!repair_wait_ || (call.kind == Kind::fork_look && fork_waits_since_ == kNever))
@@ -350,19 +330,19 @@ Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
     return std::nullopt;
   if (!std::exchange(call.begun, true)) {
     snapshot_.reset();
-    const bool may_share = context_.run.commit == channel::Commit::touch;
-    if (const Result<> allowed = charge_.check_limits(context_.map.count_with_room()); !allowed && !may_share)
+    if (room_.give_back_unused()) charge_.review();
+    if (const Result<> allowed = charge_.check_limits(context_.map.count_committed()); !allowed)
       return refuse(call, Refusal::limit, allowed.error());
     auto child = context_.surroundings.expect_child();
     if (!child) return refuse(call, Refusal::host, child.error());
     const bool follows_a_look = repair_wait_ && now - looked_at_ <= kLongestBetweenLooks;
-    snapshot_.emplace(context_, loader_, outbox_, eviction_, repair_, relatives_, std::move(*child),
-                      charge_.claim(), follows_a_look ? repair_wait_->standstill() : Standstill(), now);
+    snapshot_.emplace(context_, loader_, outbox_, eviction_, repair_, std::move(*child), charge_.claim(),
+                      follows_a_look ? repair_wait_->standstill() : Standstill(), now);
   }
   call.value = snapshot_->ticket();
   Verdict verdict = snapshot_->step(outgoing, budget_, now);
   if (verdict == Refusal::none) {
-    if (const Result<> allowed = charge_.check_limits(context_.map.count_with_room()); !allowed)
+    if (const Result<> allowed = charge_.check_limits(context_.map.count_committed()); !allowed)
       verdict = refuse(call, Refusal::limit, allowed.error());
   }
   if (verdict == Refusal::host) call.cause = Charge::kNoRoomForState;

@@ -12,7 +12,7 @@ namespace farfence::host {
 class Calls {
  public:
   Calls(Context& context, Loader& loader, Outbox& outbox, Eviction& eviction, const Repair& repair,
-        Charge& charge, Relatives& relatives, WriteRoom& room);
+        Charge& charge, WriteRoom& room);
   Calls(const Calls&) = delete;
 
   // Takes up a new call, if there is one. From then on no fault sees a range that is being discarded.
@@ -38,8 +38,7 @@ class Calls {
     // A long range is done in slices. The pages before this one are finished, and it is empty between two.
     PageRange slice;
     PageRange unflushed;
-    std::vector<Extent> missing;  // Of a commit, as are the next three.
-    std::vector<Extent> shared;
+    std::vector<Extent> missing;  // Of a commit, as are the next two.
     size_t backed = 0;
     std::optional<channel::Refusal> refusal;
     uint64_t value = 0;  // Of the answer.
@@ -59,7 +58,6 @@ class Calls {
   Verdict flush(Call& call);
   Verdict take_in(PageRange pages);
   channel::Refusal look_before_fork(Call& call, Instant now);
-  [[nodiscard]] bool is_worth_tidying() const;
   Verdict begin_fork(Call& call, Outgoing& outgoing, Instant now);
   [[nodiscard]] PageRange next_slice(const Call& call) const;
   Verdict end_slice(Call& call);
@@ -79,7 +77,6 @@ class Calls {
   Eviction& eviction_;
   const Repair& repair_;
   Charge& charge_;
-  Relatives& relatives_;
   WriteRoom& room_;
   std::optional<Call> call_;
   Backoff backoff_{1ms};

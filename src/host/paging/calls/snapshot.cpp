@@ -43,15 +43,13 @@ void Inheritance::fill(channel::Channel& channel) const {
 }
 
 Snapshot::Snapshot(Context& context, Loader& loader, const Outbox& outbox, Eviction& eviction,
-                   const Repair& repair, Relatives& relatives, ChildRecord child, Claim claim,
-                   Standstill so_far, Instant now)
+                   const Repair& repair, ChildRecord child, Claim claim, Standstill so_far, Instant now)
     : context_(context),
       loader_(loader),
       outbox_(outbox),
       eviction_(eviction),
-      relatives_(relatives),
       child_(std::move(child)),
-      claim_(context.fleet.room, context.run.room, claim, context.map.count_with_room(),
+      claim_(context.fleet.room, context.run.room, claim, context.map.count_committed(),
              context.map.wanted()),
       repair_wait_(context.map, repair, so_far, now) {
   stage_ = ForkStage::repairing;
@@ -79,6 +77,7 @@ std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Budget& budget, Instan
       repair_wait_.renew_hope(now);
     }
     if (const auto verdict = repair_wait_.step(now); verdict != Refusal::none) return verdict;
+    claim_.resize(context_.map.count_committed());  // First writes have gone on until now.
     stage_ = ForkStage::copying;
     next_ = 0;
   }
@@ -152,8 +151,7 @@ std::optional<Refusal> Snapshot::clone(Outgoing& outgoing, Budget& budget, Insta
   Grants& grants = child_.replicas->grants;
   const bool all_asked_for = clones.open_extents().size() == context_.map.open_extents().size();
   if (!all_asked_for && !ask_for_clones(budget)) return start_again(now);
-  const size_t count = context_.map.count_with_room();
-  claim_.resize(count);  // Only now is it known which are shared.
+  const size_t count = context_.map.count_committed();
   grants.send(outgoing, now);
   if (budget.ran_out()) return std::nullopt;
   if (!grants.idle()) return await_clones(now);
@@ -173,30 +171,16 @@ bool Snapshot::ask_for_clones(Budget& budget) {
   const std::vector<Extent> extents = walk_on(budget, 1);
   for (const Extent extent : extents) ask_for_clones(extent, ceiling);
   context_.map.refresh();
-  return std::ranges::all_of(
-      extents, [&](Extent extent) { return context_.map.whole(extent) || !context_.map.committed(extent); });
+  return std::ranges::all_of(extents, [&](Extent extent) { return context_.map.whole(extent); });
 }
 
-// The child may inherit dirty pages only where it has room. So the parent has none elsewhere either, and gets
-// none before the fork has ended.
 void Snapshot::ask_for_clones(Extent extent, Ceiling ceiling) {
   Replicas& child = *child_.replicas;
-  const bool can_wait = context_.channel.on_touch.test(extent) && !context_.table.may_have_changed(extent);
-  if (can_wait && !context_.map.written(extent)) {
-    const uint64_t before = context_.map.revision();
-    context_.map.close(extent);
-    revision_at_cloning_ += context_.map.revision() - before;  // Or it would pass for a donor's failure.
-    return;
-  }
   child.map.open(extent);
   child.map.groups().inherit(extent, context_.map.groups());
-  if (can_wait) {
-    relatives_.share(extent, child.record.fork);
-    child.map.set_shared_since(extent, context_.replicas.record.extents[extent].shared_since);
-  }
   for (const Copy& copy : context_.map.copies(extent)) {
-    if (!copy.complete || !context_.map.view()[copy.donor()].up()) continue;
-    can_wait ? child.grants.add_shared_clone(extent, copy) : child.grants.add_clone(extent, copy, ceiling);
+    if (copy.complete && context_.map.view()[copy.donor()].up())
+      child.grants.add_clone(extent, copy, ceiling);
   }
 }
 

@@ -5,7 +5,6 @@
 #include "host/paging/calls/repair_wait.h"
 #include "host/paging/evicting/eviction.h"
 #include "host/paging/fetching/loader.h"
-#include "host/paging/room/relatives.h"
 #include "host/replicas/budget.h"
 #include "host/replicas/clone_room.h"
 
@@ -41,7 +40,7 @@ struct Inheritance {
 class Snapshot {
  public:
   Snapshot(Context& context, Loader& loader, const Outbox& outbox, Eviction& eviction, const Repair& repair,
-           Relatives& relatives, ChildRecord child, Claim claim, Standstill so_far, Instant now);
+           ChildRecord child, Claim claim, Standstill so_far, Instant now);
   Snapshot(const Snapshot&) = delete;
   ~Snapshot();
 
@@ -79,7 +78,6 @@ class Snapshot {
   Loader& loader_;
   const Outbox& outbox_;
   Eviction& eviction_;
-  Relatives& relatives_;
   ChildRecord child_;
   RoomClaim claim_;
   ForkStage& stage_ = context_.fork;

@@ -46,7 +46,7 @@ bool Faults::try_plain(const Fault& fault, Errands& errands, Instant now) {
   // A hold outlasts the change of a `foreign` bit, so it is looked at first.
   if (context_.channel.holds.stop(page, write) || context_.channel.foreign.test(page) ||
       context_.discarding.contains(page) || is_dubious(fault) ||
-      (write && (context_.short_of_replicas || !context_.has_room(page)))) {
+      (write && (context_.short_of_replicas || !context_.committed(page)))) {
     return false;
   }
   const PageWord word = context_.table.word(page);
@@ -182,7 +182,7 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
   if (leave_to_process(fault)) return true;  // Later, as a hold outlasts the `foreign` bit that it clears.
   if (context_.discarding.contains(page) || !context_.drops.versions_hold()) return false;
   if (is_dubious(fault) && !stale_faults_.came_back(page, context_.revision_of_use())) return true;
-  if ((fault.write || fault.protection) && !context_.has_room(page) &&
+  if ((fault.write || fault.protection) && !context_.committed(page) &&
       (context_.in_use(page) || context_.table.state(page) != PageState::absent))
     return serve_without_room(fault, now);
   switch (const PageState state = context_.table.state(page)) {

@@ -375,9 +375,7 @@ TEST_F(FreshRuns, AreCancelledOrWaitedForBeforeAFork) {
   Eviction eviction(context, outbox);
   const Repair repair(replicas.map, replicas.grants, fleet, *this);
   auto child = std::make_unique<Replicas>(Mapping::zeroed(sizeof(PartitionRecord)), Fd(), fleet);
-  Charge charge(context);
-  Relatives relatives(context, charge);
-  Snapshot snapshot(context, loader, outbox, eviction, repair, relatives, {std::move(child), 1}, Claim::batch,
+  Snapshot snapshot(context, loader, outbox, eviction, repair, {std::move(child), 1}, Claim::batch,
                     Standstill(), now);
   EXPECT_EQ(snapshot.step(bulk_lane.outgoing, context.budget, now), std::nullopt);
   EXPECT_EQ(context.table.count(PageState::loading), 0);

@@ -7,7 +7,7 @@ namespace farfence::host {
 using channel::Refusal;
 
 void Charge::review() {
-  const uint64_t extents = context_.map.count_with_room() + expected_;
+  const uint64_t extents = context_.map.count_committed() + expected_;
   add(static_cast<int64_t>(extents - std::exchange(charged_, extents)));
   context_.channel.statistics.committed_pages = context_.map.count_committed() * kExtentPages;
 }

@@ -21,8 +21,6 @@ class Charge {
     expected_ = extents;
     review();
   }
-  // For the room that relatives share.
-  void add(int64_t extents);
   // Whether all that is charged, and `for_child` more, is allowed.
   [[nodiscard]] Result<> check_limits(uint64_t for_child = 0) const;
   [[nodiscard]] Claim claim() const { return context_.run.latency_class ? Claim::latency : Claim::batch; }
@@ -33,6 +31,8 @@ class Charge {
       "the file system of the host's state-dir has no room for its page table";
 
  private:
+  void add(int64_t extents);
+
   Context& context_;
   uint64_t charged_ = 0;
   uint64_t expected_ = 0;

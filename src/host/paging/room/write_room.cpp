@@ -12,7 +12,6 @@ constexpr Extent kBehindForEachAhead = 4;
 constexpr size_t kMostRemembered = 1024;
 constexpr Duration kRestAfterRefusal = 100ms;
 constexpr Duration kSparingFor = 1s;
-constexpr Duration kPatienceOfParent = 1s;
 // A write that waits is looked at far more often. So it has gone, or this daemon was paused.
 constexpr Duration kNeedLasts = 1s;
 
@@ -24,7 +23,7 @@ bool WriteRoom::await(Page page, Instant now) {
   if (is_new || now - need.looked_at > kNeedLasts) {
     need = {.since = now};
     news_ = true;
-    if (!context_.committed(page)) look_ahead_of(page);
+    look_ahead_of(page);
   }
   need.looked_at = now;
   return !need.hopeless;
@@ -57,7 +56,8 @@ void WriteRoom::look_ahead_of(Page page) {
   if (context_.run.commit != channel::Commit::touch || std::exchange(looked_ahead_of_, extent) == extent)
     return;
   const auto is_filled = [&](Extent other) {
-    return context_.map.has_room(other) && (context_.table.holds_any(other) || context_.table.written(other));
+    return context_.map.committed(other) &&
+           (context_.table.holds_any(other) || context_.table.written(other));
   };
   Extent behind = 0;
   while (behind < std::min(extent, kMostAtOnce * kBehindForEachAhead) && is_filled(extent - behind - 1))
@@ -65,7 +65,7 @@ void WriteRoom::look_ahead_of(Page page) {
   const Extent lead = (behind + 1) / kBehindForEachAhead;
   const Extent end = std::min(extent + 1 + lead, kArenaExtents);
   Extent next = extent + 1;
-  while (next < end && context_.map.has_room(next)) ++next;
+  while (next < end && context_.map.committed(next)) ++next;
   if (next - (extent + 1) > lead / 2) return;
   for (; next < end && context_.channel.writable.test(first_page_of(next)); ++next) {
     if (!context_.map.committed(next)) news_ |= ahead_.insert(next).second;
@@ -73,7 +73,7 @@ void WriteRoom::look_ahead_of(Page page) {
 }
 
 bool WriteRoom::lacks_room(Extent extent) const {
-  return context_.channel.on_touch.test(extent) && !context_.map.has_room(extent);
+  return context_.channel.on_touch.test(extent) && !context_.map.committed(extent);
 }
 
 Instant WriteRoom::step(Instant now) {
@@ -93,7 +93,7 @@ void WriteRoom::begin(Instant now) {
   if (busy()) return;
   choose(now);
   if (!busy()) return;
-  charge_.expect(relatives_.cost_of(asked_));
+  charge_.expect(asked_.size());
   if (const Result<> allowed = charge_.check_limits(); !allowed)
     return end(Refusal::limit, allowed.error(), now);
   step(now);
@@ -115,26 +115,22 @@ void WriteRoom::choose(Instant now) {
   }
   std::erase_if(asked_, [&](Extent extent) { return !lacks_room(extent); });
   std::ranges::sort(asked_);
-  std::ranges::copy_if(asked_, std::back_inserter(fresh_),
-                       [&](Extent extent) { return !context_.map.shared(extent); });
 }
 
 std::optional<Refusal> WriteRoom::ask(Instant now) {
-  if (!commitment_) {
-    if (const auto verdict = relatives_.part(asked_, now); verdict != Refusal::none || fresh_.empty())
-      return verdict;
-    commitment_.emplace(context_.map, context_.replicas.grants, context_.fleet, fresh_, charge_.claim());
-  }
+  if (!commitment_)
+    commitment_.emplace(context_.map, context_.replicas.grants, context_.fleet, asked_, charge_.claim());
   // At every step, since a call may have released them meanwhile.
-  return back_extents(context_.replicas.record, fresh_) ? commitment_->step(now) : Refusal::host;
+  return back_extents(context_.replicas.record, asked_) ? commitment_->step(now) : Refusal::host;
 }
 
 void WriteRoom::end(Refusal verdict, const std::string& cause, Instant now) {
   commitment_.reset();
-  for (const Extent extent : std::exchange(fresh_, {})) {
+  for (const Extent extent : asked_) {
     if (verdict != Refusal::none || !context_.channel.on_touch.test(extent)) {
       release(extent);
     } else if (!needs_.contains(extent)) {
+      context_.table.forget_changes(extent);
       granted_ahead_.push_back(extent);
       if (granted_ahead_.size() > kMostRemembered) granted_ahead_.pop_front();
     }
@@ -146,7 +142,7 @@ void WriteRoom::end(Refusal verdict, const std::string& cause, Instant now) {
     if (entry != needs_.end() && !give_back_unused()) {
       entry->second.refusal = verdict;
       entry->second.cause = cause;
-      note_refusal(entry->first, entry->second, now);
+      note_refusal(entry->second, now);
     }
   }
   asked_.clear();
@@ -155,40 +151,31 @@ void WriteRoom::end(Refusal verdict, const std::string& cause, Instant now) {
   charge_.expect(0);
 }
 
-void WriteRoom::note_refusal(Extent extent, Need& need, Instant now) {
+void WriteRoom::note_refusal(Need& need, Instant now) {
   need.ask_at = now + kRestAfterRefusal;
   if (need.refusal == Refusal::replicas) {
     need.hopeless = now - need.since >= kPatienceWithOutage;
     return;
   }
-  if (need.refusal == Refusal::capacity) need.awaits_moves |= ask_for_moves(extent);
-  if (need.refusal == Refusal::capacity && context_.fleet.room.is_short_by_an_outage() &&
+  Fleet& fleet = context_.fleet;
+  if (need.refusal == Refusal::capacity)
+    std::ignore =
+        fleet.balancer.spread_room(fleet.room.ceiling_if_even(charge_.claim()), context_.map.wanted());
+  if (need.refusal == Refusal::capacity && fleet.room.is_short_by_an_outage() &&
       now - need.since < kPatienceWithOutage - kPatience) {
     need.refused_since = kNever;
     need.hopeless = false;
     return;
   }
   need.refused_since = std::min(need.refused_since, now);
-  const Duration patience_of_parent = need.awaits_moves ? kPatience : kPatienceOfParent;
-  if (now - need.refused_since >= patience_of_parent && relatives_.reclaim(extent)) {
-    if (context_.run.on_refusal)
-      context_.run.on_refusal(need.refusal, "cannot keep a child's memory apart: " + need.cause);
-    need.refused_since = now;
-  }
   need.hopeless = now - need.refused_since >= kPatience;
 }
 
-bool WriteRoom::ask_for_moves(Extent extent) {
-  Fleet& fleet = context_.fleet;
-  const size_t copies = context_.map.shared(extent) ? 1 : context_.map.wanted();  // Those part one by one.
-  return fleet.balancer.spread_room(fleet.room.ceiling_if_even(charge_.claim()), copies);
-}
-
-// Returns whether there was any.
 bool WriteRoom::give_back_unused() {
   bool any = false;
   for (const Extent extent : std::exchange(granted_ahead_, {})) {
-    if (!context_.map.has_room(extent) || context_.table.holds_any(extent) || context_.table.written(extent))
+    if (!context_.map.committed(extent) || context_.table.holds_any(extent) ||
+        context_.table.may_have_changed(extent))
       continue;
     release(extent);
     any = true;

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "host/paging/room/relatives.h"
+#include "host/paging/room/charge.h"
 #include "host/replicas/commitment.h"
 
 namespace farfence::host {
@@ -17,8 +17,7 @@ class WriteRoom {
   static constexpr Duration kPatience = 5s;
   static constexpr Duration kPatienceWithOutage = 60s;
 
-  WriteRoom(Context& context, Charge& charge, Relatives& relatives)
-      : context_(context), charge_(charge), relatives_(relatives) {}
+  WriteRoom(Context& context, Charge& charge) : context_(context), charge_(charge) {}
 
   // For a write that lacks room, and again at each look. False once it has waited long enough.
   [[nodiscard]] bool await(Page page, Instant now);
@@ -28,6 +27,8 @@ class WriteRoom {
   void look_ahead_of(Page page);
   // A commit call counts on the room that its extents have, so none may be given back.
   void keep_all() { granted_ahead_.clear(); }
+  // Of the room that was granted ahead of writes. Returns whether there was any.
+  bool give_back_unused();
 
   // Whether `begin` has something new to ask for.
   bool take_news() { return std::exchange(news_, false); }
@@ -48,7 +49,6 @@ class WriteRoom {
     Instant refused_since = kNever;  // Other than for an outage.
     channel::Refusal refusal{};      // The latest.
     std::string cause;
-    bool awaits_moves = false;
     bool hopeless = false;
   };
 
@@ -56,20 +56,15 @@ class WriteRoom {
   void choose(Instant now);
   std::optional<channel::Refusal> ask(Instant now);
   void end(channel::Refusal verdict, const std::string& cause, Instant now);
-  void note_refusal(Extent extent, Need& need, Instant now);
-  // Returns whether any may make its room.
-  bool ask_for_moves(Extent extent);
-  bool give_back_unused();
+  void note_refusal(Need& need, Instant now);
   void release(Extent extent);
 
   Context& context_;
   Charge& charge_;
-  Relatives& relatives_;
   std::map<Extent, Need> needs_;
   absl::btree_set<Extent> ahead_;     // To be asked for.
   std::deque<Extent> granted_ahead_;  // Lately.
   std::vector<Extent> asked_;
-  std::vector<Extent> fresh_;  // Those of them that are not shared.
   std::optional<Commitment> commitment_;
   Extent looked_ahead_of_ = kArenaExtents;
   Instant sparing_until_{};  // After a refusal, extents are asked for singly, and none ahead.
