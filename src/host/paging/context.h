@@ -52,7 +52,7 @@ struct Context : PartitionParts {
         sealer(replicas.record.key, replicas.record.sealing()) {}
 
   [[nodiscard]] uint64_t free_frames() const {
-    const uint64_t allowance = frames.allowance();
+    const uint64_t allowance = allowance_but_for(forfeited);
     return allowance > table.held() ? allowance - table.held() : 0;
   }
   [[nodiscard]] uint64_t allowance_but_for(uint64_t spare) const {
@@ -174,6 +174,7 @@ struct Context : PartitionParts {
   RightOfWay right_of_way;
   WriteHabits habits;
   FrameUsage usage;
+  uint64_t forfeited = 0;  // Frames that go back to the cache as they come free. See Eviction::follow_quota.
   MissTimes miss_times;
   // The only copy of some page is here, and a child may lack it. So the present fork gets no other snapshot.
   bool sole_copy_under_fork = false;

@@ -11,7 +11,6 @@ from local_cluster import MiB, wait_until
 from tenants import assert_comes_to, assert_keeps
 
 
-@pytest.mark.known_bug("writer-never-gives-up-cache", shows="it still has", depends_on_timing=True)
 def test_a_job_that_writes_as_fast_as_its_link_allows_comes_down_to_a_new_limit(make_rig):
     rig = make_rig(link="400Mbit")
     job = Actor(rig, "job", "fill 80", "thread 8; repeat; write-any")
@@ -19,7 +18,6 @@ def test_a_job_that_writes_as_fast_as_its_link_allows_comes_down_to_a_new_limit(
     assert holds_within(8, lambda: job.mib() <= 32), f"it still has {job.mib():.0f} MiB"
 
 
-@pytest.mark.known_bug("writer-never-gives-up-cache", shows="it got only|taken for stopped", depends_on_timing=True)
 def test_a_service_that_writes_as_fast_as_its_link_allows_makes_room_for_another(make_rig):
     rig = make_rig(link="400Mbit", cache="32M")
     Service(rig, "writer", "fill 64", "thread 4; repeat; write-any")

@@ -17,6 +17,8 @@ constexpr Duration kRetryUnwritable = 20ms;
 
 constexpr Duration kSheddingEndsAfter = 100ms;  // Without an order. No fault waits for pages that stay.
 constexpr Duration kBetweenFaultsWhileGivingWay = 1ms;
+constexpr uint64_t kForfeitedForEachPage = 3;
+constexpr uint64_t kMostForfeited = 64;  // A fault may wait until so many pages have left.
 // In a hurry, pages leave by the block until this many are left to go, which take 50 ms at worst.
 constexpr uint32_t kBlockPages = 128;
 constexpr uint64_t kLeftForReplacementOrder = 2048;
@@ -190,12 +192,38 @@ bool Eviction::admits_fault(Instant now) {
   return true;
 }
 
+// A process that took each page back before it was written would never give up a frame.
+bool Eviction::admits_recall(Instant now) const {
+  if (context_.fork != ForkStage::none || short_of_replicas()) return true;
+  if (!context_.run.latency_class && context_.giving_way()) return false;
+  return context_.forfeited == 0 || context_.free_frames() != 0 || outbox_.stalled(now);
+}
+
+// It is over its quota, and has more pages that can leave than it needs to get on.
+bool Eviction::must_shrink() const {
+  const PageTable& table = context_.table;
+  const uint64_t leaving = table.count(PageState::moving) + table.count(PageState::outbox);
+  return table.held() > context_.frames.target() && spare_pages() + leaving > eviction_slack(0) &&
+         !in_vain_ && !short_of_replicas() && context_.fork == ForkStage::none;
+}
+
+// While it must shrink, each page that comes in costs it further frames. So however fast it faults, it gets
+// back only a quarter of the frames that it frees.
 void Eviction::follow_quota() {
   FrameAccount& frames = context_.frames;
+  const uint64_t admitted =
+      context_.usage.total_admitted - std::exchange(total_admitted_, context_.usage.total_admitted);
+  const uint64_t most =
+      must_shrink() ? std::min(context_.allowance_but_for(frames.target()), kMostForfeited) : 0;
+  context_.forfeited = std::min(context_.forfeited + kForfeitedForEachPage * admitted, most);
+
+  const uint64_t held = context_.table.held();
+  const uint64_t paid = std::min(context_.forfeited, context_.allowance_but_for(held));
+  const uint64_t unneeded = context_.allowance_but_for(std::max(frames.target(), held + eviction_slack(0)));
   const uint64_t wanted = frames_to_keep_free();
-  const uint64_t needed = std::max(frames.target(), context_.table.held() + eviction_slack(0));
-  if (frames.allowance() > needed) {
-    frames.give_back(frames.allowance() - needed);
+  if (const uint64_t surplus = std::max(paid, unneeded); surplus != 0) {
+    frames.give_back(surplus);
+    context_.forfeited -= std::min(context_.forfeited, surplus);
   } else if (context_.free_frames() < wanted) {
     frames.ask(2 * wanted - context_.free_frames());
   }

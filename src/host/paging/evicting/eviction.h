@@ -33,6 +33,8 @@ class Eviction {
   // A TLB flush is cheap only while the process's threads sleep. So one of the batch class that is giving way
   // gets few new frames.
   bool admits_fault(Instant now);
+  // The same for a fault on a page in the outbox.
+  [[nodiscard]] bool admits_recall(Instant now) const;
 
   // Neither may be called while busy.
   void order_discard(PageRange pages);
@@ -75,6 +77,7 @@ class Eviction {
   [[nodiscard]] uint64_t spare_pages() const;
   [[nodiscard]] int64_t shortfall(Instant now) const;
   void show_if_reserved(Page page);
+  [[nodiscard]] bool must_shrink() const;
   void follow_quota();
   [[nodiscard]] bool must_stay(Page page) const;
   [[nodiscard]] bool may_move_more() const;
@@ -107,6 +110,7 @@ class Eviction {
   bool exhausted_ = false;         // The last search for victims came to the end of what may leave.
   std::vector<Page> passed_over_;  // During that search.
 
+  uint64_t total_admitted_ = 0;  // When it last followed the quota.
   Instant last_order_{};
   bool last_were_mixed_ = false;  // Many clean and dirty victims, so the next will want two orders as well.
   Instant pressed_until_{};

@@ -191,11 +191,7 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
     case PageState::loading:
       return serve_loading(fault, now);
     case PageState::outbox:
-      // A job that took each page back before it was written would never give up a frame.
-      if (!context_.run.latency_class && context_.giving_way() && context_.fork == ForkStage::none &&
-          !eviction_.short_of_replicas())
-        return false;
-      return serve_from_outbox(fault);
+      return eviction_.admits_recall(now) && serve_from_outbox(fault);
     case PageState::installing:
       // Zeros wake their waiters, whether or not they can be mapped.
       return !fault.protection && context_.table.version(page) == 0;
@@ -379,6 +375,7 @@ bool Faults::find_frame(bool write, Instant now) {
       !(write && eviction_.short_of_replicas())) {
     const Overdraft reach = incurable ? Overdraft::beyond_cache : Overdraft::within_cache;
     if (context_.frames.overdraw(kOverdraftStep, for_good ? Overdraft::for_pins : reach)) {
+      context_.forfeited = 0;
       if (eviction_.short_of_replicas()) overdrawn_by_reads_ += kOverdraftStep;
       if (context_.free_frames() != 0) return true;
     }
