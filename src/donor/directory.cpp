@@ -117,7 +117,8 @@ void Directory::on_reply(Address from, const wire::DonorInfo& info, std::span<co
 bool Directory::had_another_store(Address address, uint64_t identity) const {
   const std::lock_guard lock(mutex_);
   const auto peer = peers_.find(address);
-  return peer != peers_.end() && peer->second.row.identity != 0 && peer->second.row.identity != identity;
+  const uint64_t known = peer != peers_.end() ? peer->second.row.identity : 0;
+  return identity != 0 && known != 0 && known != identity;
 }
 
 bool Directory::forget(Address address) {

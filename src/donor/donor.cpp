@@ -163,6 +163,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
     if (beat->extents != wire::kNotCounted) reservations_.note(caller, exchange.header.id, beat->reserved);
     directory_.on_introduction(beat->other_donor);
   } else if (beat->role == wire::Role::donor) {
+    if (directory_.had_another_store(address, beat->identity)) demand_.note_loss_of_store(exchange.now);
     directory_.on_heartbeat({address, beat->name}, beat->row_version, exchange.now);
   } else {
     return Status::malformed;
@@ -405,7 +406,8 @@ void Donor::send_heartbeats(Instant now, Sender& sender) {
                                .role = wire::Role::donor,
                                .directory_digest = call.their_digest,
                                .row_version = call.own_version,
-                               .wants_no_list = call.wants_list ? 0U : 1U});
+                               .wants_no_list = call.wants_list ? 0U : 1U,
+                               .identity = store_.identity()});
     sender.send(call.to, Traffic::control, writer.bytes(), {});
   }
 }

@@ -14,11 +14,11 @@ class RescueTest : public DonorTest {
  protected:
   using DonorTest::DonorTest;
 
-  // Gives a donor copy 1, with these versions at the first offsets.
-  void hold(uint32_t node, std::vector<Version> versions, uint64_t ticket = kExtent) {
-    ask(node, Kind::grant, 1, wire::Grant{ticket, wire::kFullCeiling}, wire::GrantItem{.copy = 1});
+  // Gives a donor a copy, with these versions at the first offsets.
+  void hold(uint32_t node, std::vector<Version> versions, uint64_t ticket = kExtent, CopyId copy = 1) {
+    ask(node, Kind::grant, 1, wire::Grant{ticket, wire::kFullCeiling}, wire::GrantItem{.copy = copy});
     for (size_t offset = 0; offset < versions.size(); ++offset) {
-      if (versions[offset] != 0) write(node, 1, offset, versions[offset]);
+      if (versions[offset] != 0) write(node, copy, offset, versions[offset]);
     }
   }
 
@@ -155,6 +155,52 @@ TEST_F(RescueTest, YieldsItsRoomToHostsSecondCopiesUnlessItIsTheLastCopy) {
   fill_up(3 - first, 0);
   hear_neighbour_for(60s, {.unsafe_extents = 1, .extents = 39});
   EXPECT_EQ(read(3 - first, rescues().at(0).second, 0).version, 9);
+}
+
+TEST_F(RescueTest, TheLastRoomGoesToASecondCopyBeforeAThird) {
+  for (const uint32_t node : {0, 1}) hold(node, {9}, kExtentOfThree);
+  hold(0, {8}, 2 * kExtent, 2);
+  fill_up(1, 0);
+  fill_up(2, 2);
+  while (rescues().empty()) run_for(10ms);
+  run_for(10ms);
+  EXPECT_EQ(count_holders(0, 8), 2);
+}
+
+TEST_F(RescueTest, AThirdCopyGivesItsRoomUpToASecond) {
+  for (const uint32_t node : {0, 1}) hold(node, {9}, kExtentOfThree);
+  fill_up(1, 0);
+  fill_up(2, 2);
+  run_for(20s);
+  ASSERT_EQ(count_holders(0, 9), 3);
+  hold(0, {8}, 2 * kExtent, 2);
+  run_for(20s);
+  EXPECT_EQ(count_holders(0, 8), 2);
+  EXPECT_EQ(count_holders(0, 9), 2);
+}
+
+TEST_F(RescueTest, HostsAreAskedForTheRoomThatARescueLacks) {
+  hold(0, {9});
+  for (const uint32_t node : {1, 2}) fill_up(node, 0);
+  EXPECT_EQ(hear_neighbour_for(20s, {})[wire::Need::second], 2);  // It must leave one slot free.
+  nodes[0]->dead = true;
+  EXPECT_EQ(hear_neighbour_for(10s, {}), wire::Wanted());
+}
+
+TEST_F(RescueTest, ADrainingDonorTakesOneOnlyIfNoOtherCan) {
+  hold(0, {9});
+  nodes[1]->store->set_draining(true);
+  run_for(20s);
+  ASSERT_EQ(rescues().at(0).first, 2);
+  nodes[2]->dead = true;
+  run_for(20s);
+  EXPECT_EQ(read(1, rescues().at(0).second, 0).version, 9);
+}
+
+TEST_F(WideRescueTest, TheCopiesOfARunningHostMayDiffer) {
+  for (const uint32_t node : {0, 1, 2}) hold(node, {node == 2 ? 4U : 5U}, kExtentOfThree);
+  beat_for(60s, 0, 0, 1);
+  EXPECT_TRUE(rescues().empty());
 }
 
 TEST_F(RescueTest, EmptyPlacesAreFilledWithoutARescue) {

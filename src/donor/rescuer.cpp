@@ -155,7 +155,7 @@ void Rescuer::conclude(Instant now) {
         store_.free_unlisted_rescue({survey_->host.id, own.copy})) {
       continue;
     }
-    if (own.digest != 0) plan_offers(own, others, now);
+    if (own.digest != 0) plan_offers(own, others, state, now);
   }
 }
 
@@ -176,13 +176,15 @@ bool Rescuer::is_dispensable(const Holding& rescue, std::span<const Holder> othe
     in_hosts_own |= !wire::is_rescue(other.holding.copy);
   }
   return domains.size() >= wire::copies_wanted(rescue.ticket) ||
-         (domains.size() >= kLeastCopies && taker_.room_for_thirds(now) < 0) ||
+         (domains.size() >= kLeastCopies && taker_.second_lacks_room(now)) ||
          (in_hosts_own && room_for_rescues(store_) < 0 && demand_.some_host_repairs());
 }
 
-void Rescuer::plan_offers(const Holding& own, std::span<const Holder> others, Instant now) {
+void Rescuer::plan_offers(const Holding& own, std::span<const Holder> others, HostState host, Instant now) {
   Domains equal{domain_};
+  Domains hosts_own{domain_};
   for (const Holder& other : others) {
+    if (!wire::is_rescue(other.holding.copy)) hosts_own.insert(other.domain);
     if (other.holding.digest == own.digest) equal.insert(other.domain);
   }
   const bool enough = equal.size() >= wire::copies_wanted(own.ticket);
@@ -192,22 +194,25 @@ void Rescuer::plan_offers(const Holding& own, std::span<const Holder> others, In
     const bool wanted = enough ? wire::is_rescue(other.holding.copy) : !equal.contains(other.domain);
     if (wanted && other.holding.digest != own.digest) partners.insert(other.address);
   }
-  const bool is_third = equal.size() >= kLeastCopies;
-  const std::optional<Address> taker = enough ? std::nullopt : seek_taker(own, others, std::move(equal), now);
+  // The copies of a host that runs differ whenever it writes.
+  const bool runs = host == HostState::keeps_two;
+  const bool is_third = runs || equal.size() >= kLeastCopies;
+  const bool has_places = enough || (runs && hosts_own.size() >= wire::copies_wanted(own.ticket));
+  const std::optional<Address> taker =
+      has_places ? std::nullopt : seek_taker(own, others, std::move(equal), is_third, now);
   if (taker) partners.insert(*taker);
   for (const Address to : partners) offers_.push_back({own, to, to == taker, is_third});
 }
 
 // One rescue is made at a time. `served` are the domains that have all the pages.
 std::optional<Address> Rescuer::seek_taker(const Holding& own, std::span<const Holder> others, Domains served,
-                                           Instant now) {
+                                           bool is_third, Instant now) {
   const auto [entry, is_new] =
       doubts_.try_emplace({survey_->host.id, own.copy}, Doubt{.hope = now, .offered = now});
   Doubt& doubt = entry->second;
   doubt.domains_needed = wire::copies_wanted(own.ticket) - served.size();
   // A third copy waits for one round, in which every second one is offered.
-  const wire::Need need = served.size() < kLeastCopies ? wire::Need::second : wire::Need::further;
-  if (is_new && need == wire::Need::further) return std::nullopt;
+  if (is_new && is_third) return std::nullopt;
   std::erase_if(doubt.held, [&](const auto& held) { return served.contains(held.first); });
   bool none_to_fill = true;
   for (const Holder& other : others) {
@@ -233,7 +238,8 @@ std::optional<Address> Rescuer::seek_taker(const Holding& own, std::span<const H
   seed += doubt.takers_tried;
   if (!none_to_fill) ++doubt.takers_tried;  // This one gets a single offer.
   const std::optional<Address> taker = choose_taker(seed, others, served);
-  if (!taker && none_to_fill) ++unplaced_[need];
+  if (!taker && none_to_fill)
+    ++unplaced_[is_third || served.size() >= kLeastCopies ? wire::Need::further : wire::Need::second];
   return taker;
 }
 

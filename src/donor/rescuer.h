@@ -70,9 +70,10 @@ class Rescuer {
   void conclude(Instant now);
   [[nodiscard]] bool is_dispensable(const wire::Holding& rescue, std::span<const Holder> others,
                                     Instant now) const;
-  void plan_offers(const wire::Holding& own, std::span<const Holder> others, Instant now);
+  void plan_offers(const wire::Holding& own, std::span<const Holder> others, wire::HostState host,
+                   Instant now);
   std::optional<Address> seek_taker(const wire::Holding& own, std::span<const Holder> others, Domains served,
-                                    Instant now);
+                                    bool is_third, Instant now);
   std::optional<Address> choose_taker(uint64_t seed, std::span<const Holder> others, const Domains& served);
   void send_offer(const PlannedOffer& planned, Sender& sender);
   [[nodiscard]] uint64_t survey_id() const { return survey_->began.time_since_epoch().count(); }

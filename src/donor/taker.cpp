@@ -1,6 +1,7 @@
 #include "donor/taker.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace farfence::donor {
 
@@ -26,13 +27,14 @@ wire::Wanted Taker::wanted(Instant now, std::optional<CallerId> except) const {
   return total += hosts_wants.total(now, except);
 }
 
-int64_t Taker::room_for_thirds(Instant now) const {
-  return free_room(store_) - static_cast<uint32_t>(wanted(now).before(wire::Need::further));
+bool Taker::second_lacks_room(Instant now, int64_t taken) const {
+  const uint64_t seconds = wanted(now).before(wire::Need::further);
+  return seconds != 0 && std::cmp_less(free_room(store_) - taken, seconds);
 }
 
 bool Taker::has_room_for(const wire::Offer& offer, Instant now) const {
   return room_for_rescues(store_) > 0 &&
-         (offer.is_third == 0 || (!store_.draining() && room_for_thirds(now) > 0));
+         (offer.is_third == 0 || (!store_.draining() && !second_lacks_room(now, 1)));
 }
 
 wire::Surveyed Taker::describe(const wire::Absentee& host, Instant now) const {

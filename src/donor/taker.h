@@ -25,8 +25,8 @@ class Taker {
 
   // By all but that host. Rescues also need what they must leave free.
   [[nodiscard]] wire::Wanted wanted(Instant now, std::optional<CallerId> except = {}) const;
-  // Beyond what second copies want. Negative if they lack some.
-  [[nodiscard]] int64_t room_for_thirds(Instant now) const;
+  // Or would, if so much more were taken.
+  [[nodiscard]] bool second_lacks_room(Instant now, int64_t taken = 0) const;
 
   Wants hosts_wants;
   Wants rescuers_wants;

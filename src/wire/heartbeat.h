@@ -53,6 +53,7 @@ struct Heartbeat {
   Reserved reserved;            // Hosts: beyond `extents`. It counts only if they do.
   Holder largest;               // Hosts.
   Wanted wanted;                // Hosts: on this donor.
+  uint64_t identity = 0;        // Donors: see DonorInfo.
 };
 
 struct Farewell {

@@ -61,6 +61,19 @@ def test_a_modelled_repair_makes_second_copies_before_third_ones(three_copies, d
     assert outcome["seconds"] <= 3 + 1.1 * outcome["copied_bytes"] * 8 / (12 - deaths) / (0.24 * 2e9)
 
 
+def test_the_modelled_repair_of_one_large_group_keeps_to_the_sizing_rule():
+    outcome = model("kill", hosts=1, donors=20, processes=10, stored="2G", writing_scans=0, reading_scans=0)
+    assert outcome["finished"] and outcome["last_donor_bytes"] >= 2 << 30
+    assert outcome["seconds"] <= 3 + (2 << 30) * 8 / (0.3 * 2e9)
+
+
+def test_a_modelled_repair_that_needs_moves_keeps_to_the_sizing_rule():
+    outcome = model("kill", hosts=2, donors=6, racks=3, earlier_deaths=1, stored="8G", link="25Gbit",
+                    writing_scans=0, reading_scans=0)
+    assert outcome["finished"] and outcome["copied_bytes"] > 1.05 * outcome["last_donor_bytes"]
+    assert outcome["seconds"] <= 3 + 2 * outcome["last_donor_bytes"] * 8 / (0.3 * 25e9 * 2)
+
+
 def test_a_fleet_survives_a_donor():
     figures = one_machine.fleet(hosts=12, donors=6, donor_mib=128, idle_seconds=0.1)
     assert figures["accesses"] > 0 and figures["failed"] == figures["wrong_reads"] == 0

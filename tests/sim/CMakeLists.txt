@@ -3,7 +3,7 @@ add_library(farfence_sim STATIC
   model/evictor.cpp model/memory.cpp model/process.cpp model/program.cpp model/program_calls.cpp
   nodes/daemon.cpp nodes/donor_node.cpp nodes/host_node.cpp nodes/service.cpp nodes/workers.cpp
   double_deaths.cpp families.cpp forgery.cpp mischief.cpp promises.cpp reserved_room.cpp scenario.cpp siege.cpp
-  world.cpp)
+  full_racks.cpp wellbeing.cpp world.cpp)
 target_include_directories(farfence_sim PUBLIC ..)
 target_link_libraries(farfence_sim PUBLIC farfence_donor farfence_pager)
 
@@ -23,6 +23,8 @@ add_test(NAME simulator.reserved.touch COMMAND simulator 6500000001 $<IF:$<BOOL:
 add_test(NAME simulator.forks COMMAND simulator 9000000001 $<IF:$<BOOL:${FARFENCE_FUZZ}>,3,20>)
 add_test(NAME simulator.forks.touch COMMAND simulator 9500000001 $<IF:$<BOOL:${FARFENCE_FUZZ}>,3,20>)
 add_test(NAME simulator.brim COMMAND simulator 12500000001 $<IF:$<BOOL:${FARFENCE_FUZZ}>,10,200>)
+add_test(NAME simulator.racks COMMAND simulator 15000000001 $<IF:$<BOOL:${FARFENCE_FUZZ}>,4,40>)
+add_test(NAME simulator.racks.touch COMMAND simulator 15500000001 $<IF:$<BOOL:${FARFENCE_FUZZ}>,2,20>)
 # Rare situations: a pause before two deaths on full donors; a death that fills one of three domains; and a refused
 # fork that takes a waiting write's room back.
 add_test(NAME simulator.three.full COMMAND simulator 3000031315 1)
@@ -31,6 +33,6 @@ add_test(NAME simulator.forks.refused COMMAND simulator 6500000105 1)
 set_tests_properties(simulator simulator.echoes simulator.sieges simulator.forgers simulator.touch
   simulator.reserved simulator.reserved.touch simulator.forks simulator.forks.touch simulator.brim
   simulator.three simulator.three.sieges simulator.three.forgers simulator.three.full
-  simulator.reserved.three simulator.forks.refused PROPERTIES LABELS unit)
+  simulator.reserved.three simulator.forks.refused simulator.racks simulator.racks.touch PROPERTIES LABELS unit)
 
 farfence_fuzz_test(host_fuzz SOURCES host_fuzz.cpp LIBRARIES farfence_sim)

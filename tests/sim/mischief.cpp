@@ -172,6 +172,13 @@ void Mischief::destroy(DonorNode& donor, bool for_good, std::optional<Duration> 
   world_.promises.check_everything();
 }
 
+void Mischief::switch_off(DonorNode& donor) {
+  mark_damaged(donor);
+  donor.kill();
+  donor.wipe();
+  world_.promises.check_everything();
+}
+
 void Mischief::mark_damaged(const DonorNode& donor) {
   Promises::DonorSet& damaged = world_.promises.damaged;
   if (damaged.any() && !damaged[donor.plan().id]) stage_.note(donor.name(), "two donors are damaged at once");

@@ -21,6 +21,8 @@ class Mischief {
   void send_away(HostNode& host, Duration absence);
   // It comes back empty, unless this is for good and the fleet can do without it.
   void destroy(DonorNode& donor, bool for_good, std::optional<Duration> absence = {});
+  // It loses its store, and stays down until it is started.
+  void switch_off(DonorNode& donor);
   // Leaves a donor answering heartbeats, and doing little else, for that long.
   DonorNode& hinder_one_donor(Duration duration);
   void kill_daemon(HostNode& host, std::optional<Duration> absence = {});

@@ -29,6 +29,12 @@ bool holds(const DonorNode& donor, const donor::layout::CopyRecord& copy, const 
          word_in(plain.data()) == process.latest[page];
 }
 
+bool some_second_lacks_room(const host::Fleet& fleet) {
+  return fleet.wants.any_shortfall() && std::ranges::any_of(fleet.view(), [](const host::DonorView& donor) {
+           return donor.wanted.before(wire::Need::further) != 0;
+         });
+}
+
 }  // namespace
 
 const HostNode& Promises::host_of(const Process& process) const {
@@ -116,7 +122,8 @@ void Promises::check_stored(Process& process, PageRange pages, const NamedCopies
   }
 }
 
-// A page has three copies whenever its host says so, and only damage takes one away again.
+// A page has three copies whenever its host says so, and only damage takes one away again, or another
+// page's need of the room.
 void Promises::check_third_copy(const Process& process, Page page, DonorSet holders) {
   if (process.record->copies() == kLeastCopies) return;
   wire::Version& claimed = stored_thrice_[{process.name, page}];
@@ -124,6 +131,7 @@ void Promises::check_third_copy(const Process& process, Page page, DonorSet hold
   if (process.map != nullptr && process.map->whole(extent) &&
       !(damage_needs_checks && process.map->totals().unchecked != 0))
     claimed = process.record->versions[page];
+  if (thirds_may_yield && (process.map == nullptr || !process.map->whole(extent))) return;
   require(claimed != process.record->versions[page] || domains_of(holders | damaged) >= 3,
           "three copies: page {} of {} is held by donors {}; damaged are {}", page, process.name,
           holders.to_string(), damaged.to_string());
@@ -159,13 +167,13 @@ void Promises::check_freed_frames(Process& process) {
 void Promises::after_daemon_step(const Service& service) {
   Process& process = service.process();
   if (!covers(process) || process.has_exited) return;
+  thirds_may_yield |= some_second_lacks_room(host_of(process).daemon()->fleet);
   check_freed_frames(process);
   const auto [entry, is_new] = watches_.try_emplace({process.name, host_of(process).state().incarnation});
   Watch& watch = entry->second;
   for (Extent extent = 0; extent < kExtents; ++extent) {
     // A child's clones are older than the child, and may both have been damaged already.
     if (is_new && damaged.count() > 1) check_extent(process, extent);
-    if (is_new && process.map->shared(extent)) ++stage_.tally["a process starts with a shared extent"];
     bool dropped_a_copy = false;
     for (size_t slot = 0; slot < host::kMaxCopies; ++slot) {
       const host::CopyRef now = process.record->extents[extent].copies[slot];
@@ -177,11 +185,27 @@ void Promises::after_daemon_step(const Service& service) {
     if (!process.map->committed(extent) || process.map->whole(extent)) spares.clear();
     for (const host::Copy& spare : process.map->spares(extent)) spares.insert(spare.id());
     dropped_a_copy |= spares.size() < spares_before;
-    if (dropped_a_copy && process.map->shared(extent)) ++stage_.tally["a shared extent loses a copy"];
     if (dropped_a_copy) check_extent(process, extent);
     if (!damage_needs_checks) check_labels_are_right(process, extent);
   }
   check_reservation(service, watch);
+  check_sums(*host_of(process).daemon());
+}
+
+// A fork's clones are in no process's map yet, but count in the fleet's sums.
+void Promises::check_sums(const Daemon& daemon) const {
+  if (daemon.is_doomed() || stage_.schedule.any_preempted()) return;
+  host::ExtentSums sums;
+  bool has_clones = false;
+  for (const Service& service : daemon.services()) {
+    const Process& process = service.process();
+    const std::optional<host::ExtentSums> own = process.map->recount();
+    require(own.has_value(), "books: the totals of {} differ from a recount", process.name);
+    sums += *own;
+    has_clones |= process.program->is_forking() || !covers(process);
+  }
+  require(has_clones || sums == daemon.fleet.sums(), "books: the sums of {} differ from a recount",
+          daemon.host.name);
 }
 
 void Promises::check_labels_are_right(const Process& process, Extent extent) const {

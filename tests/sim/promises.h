@@ -51,7 +51,8 @@ class Promises {
   bool one_loss_at_a_time = false;
   // A process whose channel is scribbled on is promised nothing, and if donors lie, nobody is.
   std::function<bool(const Process&)> covers = [](const Process&) { return true; };
-  bool room_is_scarce = false;  // Or donors may long be out of reach.
+  bool room_is_scarce = false;    // Or donors may long be out of reach.
+  bool thirds_may_yield = false;  // Some second copy has found no room.
 
  private:
   struct Watch {
@@ -74,6 +75,7 @@ class Promises {
   void check_stored(Process& process, PageRange pages, const NamedCopies& copies);
   void check_third_copy(const Process& process, Page page, DonorSet holders);
   void check_labels_are_right(const Process& process, Extent extent) const;
+  void check_sums(const Daemon& daemon) const;
   void check_freed_frames(Process& process);
   void check_reservation(const Service& service, Watch& watch);
   [[nodiscard]] bool has_noticed_damage(const Daemon& daemon) const;

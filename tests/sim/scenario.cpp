@@ -3,10 +3,12 @@
 #include "sim/double_deaths.h"
 #include "sim/families.h"
 #include "sim/forgery.h"
+#include "sim/full_racks.h"
 #include "sim/mischief.h"
 #include "sim/model/program.h"
 #include "sim/reserved_room.h"
 #include "sim/siege.h"
+#include "sim/wellbeing.h"
 
 namespace farfence::sim {
 namespace {
@@ -24,6 +26,8 @@ class Scenario {
   void run() {
     if (world_.is_besieged) {
       Siege(world_, mischief_).run();
+    } else if (world_.has_racks) {
+      upset_full_racks(world_, mischief_);
     } else if (stage_.has_room_for_all) {
       world_.is_tight ? rewrite_during_a_pause(world_) : fork_often(world_);
     } else if (world_.reserves_room) {
@@ -55,6 +59,7 @@ class Scenario {
     commit_again();
     require(wait_until([&] { return !neglects_a_third_copy(world_); }), "repair: a third copy is not made:{}",
             describe());
+    await_end_of(neglected_copies);
     world_.promises.check_everything();
     require(wait_until([&] { return copies_held() == copies_needed(); }),
             "leak: donors hold {} copies, not {}", copies_held(), copies_needed());
@@ -62,9 +67,15 @@ class Scenario {
     world_.stir(0);
     require(wait_until([&] { return copies_held() == 0; }), "leak: {} copies outlive their processes",
             copies_held());
+    await_end_of(leftover_work);
   }
 
  private:
+  void await_end_of(std::string (*complaint)(const World&)) {
+    wait_until([&] { return complaint(world_).empty(); });
+    require(complaint(world_).empty(), "repair: {}:{}", complaint(world_), describe_loads(world_));
+  }
+
   // A fault falls in the middle of a burst of work.
   void run_round() {
     world_.stir(stage_.between(10, 60));

@@ -15,7 +15,7 @@ World::World(uint64_t seed, Tally& tally)
   promises.room_is_scarce = is_tight || is_besieged;
   stage.network.conditions.latency = stage.dice.chance(0.8) ? 5us : stage.draw(20us, 3ms);
   if (seed >= kFirstFamily) {
-    set_up_for_family(seed >= kFirstTightFamily);
+    seed >= kFirstWithRacks ? set_up_racks() : set_up_for_family(seed >= kFirstTightFamily);
     return;
   }
   stage.has_third_copies = reserves_room ? seed % 5 == 0 : seed >= kFirstWithThree;
@@ -41,6 +41,19 @@ void World::set_up_for_family(bool tight) {
   for (NodeId id = 0; id < (tight ? 4 : 15); ++id) add_donor({id, id, tight ? 7U : 12U});
   stage.schedule.run_for(1s);
   hosts.emplace_back(stage, promises, donors.size()).launch();
+}
+
+void World::set_up_racks() {
+  has_racks = is_tight = promises.room_is_scarce = true;
+  stage.has_third_copies = stage.dice.chance(0.7);
+  const uint32_t donor_count = stage.between(5, 14);
+  const uint32_t racks = stage.between(3, 5);
+  const uint32_t size = stage.between(6, 16);
+  const uint32_t least_size = stage.dice.chance(0.5) ? size : stage.between(1, size);
+  for (NodeId id = 0; id < donor_count; ++id) add_donor({id, id % racks, stage.between(least_size, size)});
+  stage.schedule.run_for(2s);
+  for (uint32_t left = stage.between(2, 6); left > 0; --left)
+    hosts.emplace_back(stage, promises, donors.size() + hosts.size());
 }
 
 void World::add_donor(NodeId id, uint32_t domain) {

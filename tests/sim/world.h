@@ -19,6 +19,8 @@ inline constexpr uint64_t kFirstReservation = 2 * kFirstWithThree;
 inline constexpr uint64_t kFirstFamily = 3 * kFirstWithThree;
 inline constexpr uint64_t kFirstTightFamily =
     4 * kFirstWithThree;  // It forks once, and then fills four donors.
+// From here on up to six hosts fill up to fourteen donors of mixed sizes, in racks.
+inline constexpr uint64_t kFirstWithRacks = 5 * kFirstWithThree;
 
 // A small fleet drawn from a seed: three to five donors, and one or two hosts with a few processes each.
 struct World {
@@ -27,6 +29,7 @@ struct World {
   void add_donor(NodeId id, uint32_t domain);
   void add_donor(DonorNode::Plan plan);
   void set_up_for_family(bool tight);
+  void set_up_racks();
   // Clears away processes that have exited, and gives the rest more to do.
   void stir(uint32_t operations);
   void for_each_process(const std::function<void(Process&)>& visit) const;
@@ -37,7 +40,8 @@ struct World {
   bool is_besieged;
   bool has_forger;
   bool reserves_room;
-  bool is_tight;          // The donors have less room than the programs may ask for.
+  bool is_tight;  // The donors have less room than the programs may ask for.
+  bool has_racks = false;
   bool is_roomy = false;  // A fast network, and any one donor can be done without.
   std::list<DonorNode> donors;
   std::list<HostNode> hosts;

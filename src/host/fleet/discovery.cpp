@@ -148,8 +148,11 @@ std::optional<DonorIndex> Discovery::identify(DonorIndex asked, const wire::Dono
     watch_.pulse_of(asked) = {};
   }
   if (!known) {
+    const Restarts restarts = watch_.restarts_of(asked);  // They are the machine's, whatever its store.
     const auto successor = add(address);
-    if (successor) remember_size(*successor, info);
+    if (!successor) return std::nullopt;
+    remember_size(*successor, info);
+    watch_.restarts_of(*successor) = restarts;
     return successor;
   }
   if (state_.view[*known].up() && state_.view[*known].address != Address{}) {

@@ -42,6 +42,7 @@ class DonorWatch final : private Trials::Surroundings {
 
   // Another donor has this index from now on. It may be one past the last.
   void reset(DonorIndex donor);
+  Restarts& restarts_of(DonorIndex donor) { return trials_.restarts_of(donor); }
   // Returns when to call again for that donor.
   Instant tick(DonorIndex index, Instant now, absl::FunctionRef<void(uint64_t request)> send_heartbeat);
   // False for an answer that is older than one already taken.

@@ -4,6 +4,21 @@
 
 namespace farfence::host {
 
+ExtentSums& ExtentSums::operator+=(const ExtentSums& more) {
+  committed += more.committed;
+  single += more.single;
+  unchecked += more.unchecked;
+  thirds += more.thirds;
+  missing_thirds += more.missing_thirds;
+  out_of_reach += more.out_of_reach;
+  return *this;
+}
+
+ExtentSums Fleet::sums() const {
+  return {state_.committed_extents, state_.single_extents, state_.unchecked_extents,
+          state_.thirds.wanted,     state_.thirds.missing, state_.thirds.out_of_reach};
+}
+
 void Fleet::set_own_address(Address address) {
   const std::lock_guard lock(state_.mutex);
   own_address_ = address;

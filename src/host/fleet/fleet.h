@@ -22,6 +22,19 @@ struct DonorReport {
   Instant heard{};  // When the last heartbeat that it answered left.
 };
 
+// Of one process's extents, or of a host's.
+struct ExtentSums {
+  ExtentSums& operator+=(const ExtentSums& more);
+  bool operator==(const ExtentSums&) const = default;
+
+  int64_t committed = 0;
+  int64_t single = 0;
+  int64_t unchecked = 0;
+  int64_t thirds = 0;  // For the rest, see ThirdCopies.
+  int64_t missing_thirds = 0;
+  int64_t out_of_reach = 0;
+};
+
 // The donors as this host knows them. Each part has one job, and this carries their messages to and from the
 // donors. One thread calls tick and on_reply; the rest is safe for any thread.
 class Fleet {
@@ -90,6 +103,7 @@ class Fleet {
   void count_single(int64_t change) { state_.single_extents += change; }
   void count_unchecked(int64_t change) { state_.unchecked_extents += change; }
   ThirdCopies& thirds() { return state_.thirds; }
+  [[nodiscard]] ExtentSums sums() const;
 
   wire::Version next_version() { return ++state_.record.last_version; }
   [[nodiscard]] uint64_t last_fork() const { return state_.record.last_fork; }

@@ -44,6 +44,7 @@ class Trials {
 
   // Another donor has this index from now on. It may be one past the last.
   void reset(DonorIndex donor);
+  Restarts& restarts_of(DonorIndex donor) { return donors_[donor].restarts; }
   // Returns when to call again for that donor.
   Instant tick(DonorIndex index, Instant now);
   void on_answer(DonorIndex from, const wire::Header& header, size_t pages, Instant now);

@@ -30,6 +30,11 @@ void Wants::count(const Lack& lack, int change) {
   lacks_changed_ = true;
 }
 
+bool Wants::any_lack() const {
+  const std::lock_guard lock(state_.mutex);
+  return !lacks_.empty();
+}
+
 void Wants::bring_view_up_to_date() {
   donors_.resize(state_.view.size());
   if (std::exchange(lacks_changed_, false)) {
@@ -63,7 +68,8 @@ Need Wants::first_unmet(size_t donor, size_t copies_leaving) const {
 }
 
 void Wants::tick(Instant now) {
-  lacks_changed_ |= std::exchange(revision_, state_.revision) != revision_;
+  const uint64_t revision = state_.revision;
+  lacks_changed_ |= std::exchange(revision_, revision) != revision;
   bring_view_up_to_date();
   bool any = false;
   bool worse = false;

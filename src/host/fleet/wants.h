@@ -37,6 +37,7 @@ class Wants {
   Wants(FleetState& state, DonorWatch& watch) : state_(state), watch_(watch) {}
 
   void count(const Lack& lack, int change);
+  [[nodiscard]] bool any_lack() const;
 
   // These two take no lock. The round rises, with the fleet's revision, when a shortfall begins or worsens.
   [[nodiscard]] bool any_shortfall() const { return any_shortfall_; }

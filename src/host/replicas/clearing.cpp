@@ -109,7 +109,7 @@ bool Clearing::can_do_with(const Copies& partners) const {
 }
 
 Copies Clearing::copies_at_rest(Extent extent) const {
-  if (!map_.has_room(extent)) return {};
+  if (!map_.committed(extent)) return {};
   Copies copies;
   for (const Copy& copy : map_.copies(extent)) {
     const DonorView& donor = map_.view()[copy.donor()];

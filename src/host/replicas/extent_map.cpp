@@ -671,27 +671,52 @@ DonorSet ExtentMap::holders_of(Extent extent) const {
   return holders;
 }
 
+void ExtentMap::add_to(ExtentTotals& totals, const Exposure& exposure, int sign) {
+  if (!exposure.committed) return;
+  if ((totals.by_holders[exposure.holders] += sign) == 0) totals.by_holders.erase(exposure.holders);
+  if ((totals.by_donors[exposure.donors] += sign) == 0) totals.by_donors.erase(exposure.donors);
+  totals.committed += sign;
+  totals.single_copy += exposure.single ? sign : 0;
+  totals.sourceless += exposure.sourceless ? sign : 0;
+  totals.unchecked += exposure.unchecked ? sign : 0;
+  totals.missing_third += exposure.missing_third ? sign : 0;
+  for (const DonorIndex donor : std::span(exposure.sole).first(exposure.sole_count)) {
+    if ((totals.sole_copies[donor] += sign) == 0) totals.sole_copies.erase(donor);
+  }
+}
+
 void ExtentMap::count(const Exposure& exposure, int sign) {
-  if (exposure.committed && (totals_.by_holders[exposure.holders] += sign) == 0)
-    totals_.by_holders.erase(exposure.holders);
-  if (exposure.committed && (totals_.by_donors[exposure.donors] += sign) == 0)
-    totals_.by_donors.erase(exposure.donors);
-  totals_.committed += exposure.committed ? sign : 0;
-  totals_.single_copy += exposure.single ? sign : 0;
-  totals_.sourceless += exposure.sourceless ? sign : 0;
-  totals_.unchecked += exposure.unchecked ? sign : 0;
-  if (exposure.committed && wanted() > kLeastCopies) {
-    totals_.missing_third += exposure.missing_third ? sign : 0;
+  if (!exposure.committed) return;
+  add_to(totals_, exposure, sign);
+  if (wanted() > kLeastCopies) {
     out_of_reach_ += int64_t{sign} * exposure.out_of_reach;
     fleet_.thirds().missing += exposure.missing_third ? sign : 0;
     fleet_.thirds().out_of_reach += int64_t{sign} * exposure.out_of_reach;
   }
-  if (exposure.committed) count_room(sign);
+  count_room(sign);
   if (exposure.single) fleet_.count_single(sign);
   if (exposure.unchecked) fleet_.count_unchecked(sign);
-  for (const DonorIndex donor : std::span(exposure.sole).first(exposure.sole_count)) {
-    if ((totals_.sole_copies[donor] += sign) == 0) totals_.sole_copies.erase(donor);
+}
+
+// Until a walk has ended, extents count as they were last judged.
+std::optional<ExtentSums> ExtentMap::recount() const {
+  ExtentTotals totals;
+  ExtentSums sums;
+  for (const Extent extent : open_) {
+    const Exposure exposure = walks_.empty() ? exposure_of(extent) : states()[extent].exposure;
+    add_to(totals, exposure, +1);
+    sums += {int{exposure.committed},     int{exposure.single},
+             int{exposure.unchecked},     int{exposure.committed && wanted() > kLeastCopies},
+             int{exposure.missing_third}, exposure.out_of_reach};
   }
+  const bool agree = totals == totals_ && sums.out_of_reach == out_of_reach_;
+  return agree ? std::optional(sums) : std::nullopt;
+}
+
+bool ExtentMap::has_homeless_extent() const {
+  DonorSet none;
+  none.fill(kMaxDonors);
+  return totals_.by_donors.contains(none);
 }
 
 void ExtentMap::count_room(int64_t extents) {

@@ -45,6 +45,8 @@ using CopyOfExtent = std::pair<Extent, wire::CopyId>;
 using DonorSet = std::array<DonorIndex, kMaxCopies>;
 
 struct ExtentTotals {
+  bool operator==(const ExtentTotals&) const = default;
+
   uint64_t committed = 0;
   uint64_t single_copy = 0;    // Committed, and not safe.
   uint64_t sourceless = 0;     // Those of them with no complete copy up. Any absent donor may have a stray.
@@ -97,6 +99,10 @@ class ExtentMap {
   [[nodiscard]] uint64_t count_committed() const { return totals_.committed; }
   [[nodiscard]] bool written(Extent extent) const { return record_.extents[extent].written; }
   [[nodiscard]] ExtentTotals totals() const;
+  // Works out afresh what this map adds to the fleet's sums. Nothing if its own totals have gone astray.
+  [[nodiscard]] std::optional<ExtentSums> recount() const;
+  // Whether some committed extent has a copy on no donor at all, not even on one that is away.
+  [[nodiscard]] bool has_homeless_extent() const;
   void open(Extent extent);
   void commit(Extent extent);
   void close(Extent extent);  // Its versions must be zero, or all be set again before it is used.
@@ -228,6 +234,7 @@ class ExtentMap {
   [[nodiscard]] Exposure exposure_of(Extent extent) const;
   [[nodiscard]] DonorSet donors_of(Extent extent) const;
   [[nodiscard]] DonorSet holders_of(Extent extent) const;
+  static void add_to(ExtentTotals& totals, const Exposure& exposure, int sign);
   void count(const Exposure& exposure, int sign);
   void count_room(int64_t extents);
   [[nodiscard]] bool may_have_lost_pages(Extent extent, const DonorView& was, const DonorView& is) const;

@@ -1,6 +1,7 @@
 """A run gets all the room that it has reserved, and all that its limit allows."""
 
 import re
+import time
 
 import pytest
 
@@ -87,6 +88,9 @@ def test_a_host_that_boots_after_a_loss_leaves_a_paused_hosts_runs_their_room_fo
     rig = make_rig(donor_mib=96)
     await_memory(rig)
     Service(rig, "service", f"fill {int(mib_of(rig, 'latency_room')) - 4} 8", "read", limit="1M")
+    filled = time.monotonic()
+    wait_until(lambda: time.monotonic() - rig.node("donor2")["hosts"][0]["seconds_since_heard"] > filled,
+               what="a heartbeat that counts all of that")
     rig.pause("host0")
     rig.restart("donor0", "donor1", empty=True)
     rig.add_host(cache="64M")

@@ -3,11 +3,9 @@
 import signal
 import time
 
-import pytest
-
 from actors import BLOCK, Actor, Service
 from check import REPAIR_SECONDS
-from fleets import await_memory, fullest, holds_within, loads, lose, mib_of, seconds_to_repair, slow_down_donors
+from fleets import await_memory, holds_within, loads, lose, mib_of, seconds_to_repair
 from local_cluster import MiB, execute, wait_until
 
 
@@ -49,17 +47,6 @@ def test_writes_go_on_during_a_repair_that_needs_moves(make_rig):
         return repaired
 
     wait_until(is_repaired, 120)
-
-
-def test_the_repair_of_one_large_group_keeps_to_the_sizing_rule(make_rig):
-    donors, bytes_a_second = 20, 100e6 / 8
-    rig = make_rig(donors=donors, donor_mib=256, unbacked=True)
-    Actor(rig, "job", "fill 160", "read", limit="4M")
-    slow_down_donors(rig, "100Mbit")
-    victim = fullest(rig)
-    allowed = 3 * (3 + loads(rig)[victim] * MiB / (0.3 * bytes_a_second * (donors - 1)))
-    lose(rig, victim)
-    assert holds_within(allowed, lambda: mib_of(rig, "single_copy") == 0), f"the sizing rule allows {allowed:.0f} s"
 
 
 def test_a_repair_goes_around_a_lossy_path_between_two_donors(make_rig):

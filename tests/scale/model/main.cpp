@@ -168,18 +168,20 @@ std::function<bool()> until_quiet(const World& world) {
   };
 }
 
+void await(World& world, const std::function<bool()>& done, Duration limit) {
+  for (Duration elapsed{}; !done(); elapsed += kStep) {
+    if (elapsed > limit) throw std::runtime_error("a change did not end in time");
+    world.run_for(kStep);
+  }
+}
+
 // Of every four donors that it picks, three die and are replaced, and one is drained and comes back. No
 // process ever ends, so nothing but the balancer brings one together. There is no paging, and copying takes
 // no time.
 Json age(const WorldOptions& options, unsigned changes, Duration limit) {
   World world(options);
   Dice dice(options.seed, 2);
-  const auto run_until = [&](const std::function<bool()>& done) {
-    for (Duration elapsed{}; !done(); elapsed += kStep) {
-      if (elapsed > limit) throw std::runtime_error("a change did not end in time");
-      world.run_for(kStep);
-    }
-  };
+  const auto run_until = [&](const std::function<bool()>& done) { await(world, done, limit); };
   skew_misses(world, options.seed);
   print(describe_layout(world));
   run_until(until_quiet(world));
@@ -211,6 +213,10 @@ Json run(const std::string& change, const WorldOptions& options, Duration limit)
   World world(options);
   if (options.skewed) skew_misses(world, options.seed);
   world.run_for(options.settling);
+  for (uint32_t death = 0; death < options.earlier_deaths; ++death) {
+    world.kill(world.next_victim());
+    await(world, [&] { return world.repaired(); }, limit);
+  }
   world.grant_empty_copies();
   world.start_paging();
   world.run_for(options.warm_up);
@@ -218,14 +224,13 @@ Json run(const std::string& change, const WorldOptions& options, Duration limit)
   steady.run_until([] { return false; }, 1s);
   const Json before = steady.summary();
   print(before);
-  const uint64_t last_donor_bytes = world.donors.back().store.committed_extents() * kExtentBytes;
+  const uint64_t last_donor_bytes = world.next_victim().store.committed_extents() * kExtentBytes;
   const uint64_t copies_before = world.copies_made();
   Observer observer(world);
   Duration with_one_copy{};
   std::function<bool()> done;
   if (change == "kill") {
-    for (uint32_t death = 1; death <= options.deaths; ++death)
-      world.kill(world.donors[world.donors.size() - death]);
+    for (uint32_t death = 0; death < options.deaths; ++death) world.kill(world.next_victim());
     done = [&] {
       if (!world.repaired(kLeastCopies)) with_one_copy = observer.elapsed + kStep;
       return world.repaired();
@@ -293,6 +298,10 @@ int main(int argc, char** argv) try {
   app.add_option("--three-copies", options.three_copies, "The share of processes that keep three")
       ->check(CLI::Range(0.0, 1.0));
   app.add_option("--deaths", options.deaths, "For kill. Two need --three-copies 1")->check(CLI::Range(1, 2));
+  app.add_option("--racks", options.racks, "Otherwise each donor has its own")
+      ->check(CLI::Range(2U, UINT32_MAX));
+  app.add_option("--earlier-deaths", options.earlier_deaths,
+                 "Each is repaired before the next. They spare the first rack, so the last room is there");
   app.add_flag("--uneven", options.uneven, "Processes' sizes are log-normal, up to 7.5 groups");
   app.add_flag("--hasten", options.haste.on,
                "Page in long messages, but for the twentieth of each second that is timed");

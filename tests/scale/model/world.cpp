@@ -53,7 +53,7 @@ DonorNode& World::add_donor() {
   const Name name = Name::from(fmt::format("donor{}", donors.size()));
   const donor::DonorConfig config{
       .name = name,
-      .failure_domain = name,
+      .failure_domain = Name::from(fmt::format("donor{}", donors.size() % options_.racks)),
       .address = node.address(),
       .seeds = {(donors.empty() ? node : donors[0].node).address()},
       .link_bits_per_second = options_.link.bits_per_second * (options_.paced ? 1 : kBoundless)};
@@ -136,6 +136,13 @@ bool World::has_copies(const Place& place, size_t most) const {
   return (most == kLeastCopies ? map.safe(place.extent) : map.whole(place.extent)) &&
          std::cmp_greater_equal(std::ranges::count_if(map.copies(place.extent), is_full),
                                 std::min(most, map.wanted()));
+}
+
+DonorNode& World::next_victim() {
+  for (size_t index = donors.size(); index-- != 0;) {
+    if (!donors[index].node.dead && index % options_.racks != 0) return donors[index];
+  }
+  throw std::runtime_error("too few donors are left");
 }
 
 void World::kill(DonorNode& donor) {

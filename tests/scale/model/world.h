@@ -15,11 +15,13 @@ struct WorldOptions {
   double faults_per_second = 27'000;
   bool skewed = false;  // The fleet's processes share the faults by Zipf's law.
   uint32_t donors = 40;
+  uint32_t racks = UINT32_MAX;                   // The donors go to these in turn.
   uint64_t stored_bytes = uint64_t{1536} << 30;  // On each donor: at most 3/4 of what it lends.
   net::LinkInjection link{.latency = 3us, .bits_per_second = 25'000'000'000};
   bool uneven = false;      // Processes' sizes are log-normal, up to the 7.5 groups that 120 GiB are.
   double three_copies = 0;  // The share of the processes that keep so many.
   uint32_t deaths = 1;
+  uint32_t earlier_deaths = 0;
   host::FleetOptions fleet;
   Duration settling{};  // For rebalancing, before the load begins.
   Duration warm_up = 300ms;
@@ -36,6 +38,8 @@ class World {
   void start_paging();
   void run_for(Duration time) { network.timeline.run_for(time); }
   DonorNode& add_donor();
+  // The last that lives outside the first rack.
+  DonorNode& next_victim();
   // Notes the extents that then lack a copy.
   void kill(DonorNode& donor);
   // Whether each of those has so many full copies on live donors again, or all that it wants, and its host

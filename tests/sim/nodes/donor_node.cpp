@@ -98,6 +98,16 @@ void DonorNode::receive(const net::Request& request, Traffic traffic) {
   wire::Reader reader(request.message);
   const wire::Header& header = *reader.take<wire::Header>();
   after_request_(header, reader);
+  if (header.kind == wire::Kind::grant || header.kind == wire::Kind::free || header.kind == wire::Kind::offer)
+    check_room_taken();
+}
+
+void DonorNode::check_room_taken() const {
+  const auto records =
+      std::ranges::count_if(std::span(&view_.copy(0), view_.records()),
+                            [](const layout::CopyRecord& record) { return record.check != 0; });
+  require(records == store()->committed_extents(), "books: {} counts {} copies, and has records of {}", name_,
+          store()->committed_extents(), records);
 }
 
 Instant DonorNode::keep() {

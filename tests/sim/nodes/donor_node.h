@@ -81,6 +81,7 @@ class DonorNode final : private donor::Responder {
   void arrive(const net::Request& request, Traffic traffic);
   void receive_at(Instant when, const net::Request& request, Traffic traffic);
   void receive(const net::Request& request, Traffic traffic);
+  void check_room_taken() const;
   Instant keep();
   template <typename Test>
   Records find_records(NodeId host, Test test) const;

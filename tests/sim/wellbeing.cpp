@@ -1,0 +1,79 @@
+#include "sim/wellbeing.h"
+
+#include <numeric>
+
+namespace farfence::sim {
+namespace {
+
+// By the theorem of Gale and Ryser, and not by the product's own arithmetic: what the largest domains cannot
+// hold, at one copy of each extent, must fit in the others.
+bool could_hold(const World& world, uint64_t extents, uint64_t thirds, bool with_draining) {
+  std::array<uint64_t, Promises::DonorSet().size()> room{};
+  for (const DonorNode& donor : world.donors) {
+    if (donor.store() != nullptr && (with_draining || !donor.store()->draining()))
+      room.at(donor.plan().domain) += donor.store()->capacity_extents();
+  }
+  std::ranges::sort(room, std::greater());
+  const uint64_t total = std::accumulate(room.begin(), room.end(), uint64_t{0});
+  return total >= (2 * extents) + thirds && total - room[0] >= extents + thirds &&
+         total - room[0] - room[1] >= thirds;
+}
+
+}  // namespace
+
+std::string neglected_copies(const World& world) {
+  host::ExtentSums all;
+  for (const HostNode& host : world.hosts) {
+    if (host.daemon() == nullptr) return "a daemon is away";
+    all += host.daemon()->fleet.sums();
+  }
+  if (all.single != 0 && could_hold(world, all.committed, 0, /*with_draining=*/true))
+    return fmt::format("{} of {} extents lack a second copy", all.single, all.committed);
+  if (!could_hold(world, all.committed, all.thirds, /*with_draining=*/false)) return {};
+  if (all.missing_thirds != 0) return fmt::format("{} extents lack a third copy", all.missing_thirds);
+  for (const DonorNode& donor : world.donors) {
+    const donor::Store* store = donor.store();
+    if (store != nullptr && store->committed_extents() > (store->draining() ? 0 : store->capacity_extents()))
+      return "copies do not leave " + donor.name();
+  }
+  return {};
+}
+
+std::string wasted_room(const World& world) {
+  FleetTable empty;
+  FleetTable table;
+  int64_t copies = 0;
+  for (const DonorNode& donor : world.donors) {
+    empty.donors.push_back({.domain = donor.plan().domain, .capacity = donor.store()->capacity_extents()});
+    table.donors.emplace_back(empty.donors.back()).copies = donor.store()->committed_extents();
+    copies += donor.store()->committed_extents();
+  }
+  const auto left = static_cast<int64_t>(Room(table).extents_left(Claim::latency));
+  const int64_t afresh = static_cast<int64_t>(Room(empty).extents_left(Claim::latency)) - (copies + 1) / 2;
+  // Each donor's ceiling is rounded down to whole copies.
+  if (2 * (afresh - left) <= std::ssize(world.donors)) return {};
+  return fmt::format("the fleet grants {} extents, and a fresh one {}", left, afresh);
+}
+
+std::string leftover_work(const World& world) {
+  for (const HostNode& host : world.hosts) {
+    const host::Fleet& fleet = host.daemon()->fleet;
+    if (!fleet.repairs.idle() || !fleet.repairs.thirds.idle()) return host.state().name + " counts a repair";
+    if (fleet.wants.any_lack()) return host.state().name + " wants room";
+  }
+  return {};
+}
+
+std::string describe_loads(const World& world) {
+  std::string text;
+  for (const DonorNode& donor : world.donors) {
+    const donor::Store* store = donor.store();
+    if (store == nullptr) continue;
+    text +=
+        fmt::format(" {}{:c}={}/{}{}", donor.plan().id, 'a' + donor.plan().domain, store->committed_extents(),
+                    store->capacity_extents(), store->draining() ? " (draining)" : "");
+  }
+  return text;
+}
+
+}  // namespace farfence::sim
