@@ -195,44 +195,67 @@ Ceiling safe_ceiling(const FleetTable& useful) {
           largest_size};
 }
 
-// The room under `high` that is left once every donor is filled to `low`.
-struct RoomBetween {
-  RoomBetween(const FleetTable& table, Ceiling low, Ceiling high) {
-    std::vector<std::pair<uint32_t, uint64_t>> by_domain;
-    by_domain.reserve(table.donors.size());
-    for (const Donor& donor : table.donors) {
-      const uint64_t taken = std::max<uint64_t>(donor.copies, low.extents_of(donor.capacity));
-      const uint64_t allowed = high.extents_of(donor.capacity);
-      if (donor.stays() && allowed > taken) by_domain.emplace_back(donor.domain, allowed - taken);
-    }
-    std::ranges::sort(by_domain);
-    for (auto next = by_domain.begin(); next != by_domain.end();) {
-      uint64_t room = 0;
-      for (const uint32_t domain = next->first; next != by_domain.end() && next->first == domain; ++next)
-        room += next->second;
-      total += room;
-      second = std::max(second, std::min(room, most));
-      most = std::max(most, room);
-    }
+// Some room, by failure domain. A domain takes only one copy of each extent, so all but one of each must fit
+// outside the roomiest, and all but two outside the next as well. If they do, some arrangement has them all.
+class Space {
+ public:
+  void add_domain(uint64_t room) {
+    total_ += room;
+    second_ = std::max(second_, std::min(room, most_));
+    most_ = std::max(most_, room);
   }
 
-  // A domain takes only one copy of each extent.
-  [[nodiscard]] bool holds(const wire::Reserved& wanted) const {
-    return total >= wanted.copies() && total - most >= wanted.extents + wanted.thirds &&
-           total - most - second >= wanted.thirds;
+  // `thirds` of the extents have three copies.
+  [[nodiscard]] uint64_t copies_left_over(uint64_t extents, uint64_t thirds) const {
+    const auto beyond = [](uint64_t copies, uint64_t room) { return copies - std::min(copies, room); };
+    return std::max({beyond((kLeastCopies * extents) + thirds, total_),
+                     beyond(extents + thirds, total_ - most_), beyond(thirds, total_ - most_ - second_)});
   }
+  // The most of two copies that leave none over.
+  [[nodiscard]] uint64_t extents() const { return std::min(total_ / kLeastCopies, total_ - most_); }
 
-  uint64_t total = 0;
-  uint64_t most = 0;  // These two are of single domains.
-  uint64_t second = 0;
+ private:
+  uint64_t total_ = 0;
+  uint64_t most_ = 0;
+  uint64_t second_ = 0;
 };
+
+Space space_of(const std::vector<Domain>& domains) {
+  Space space;
+  for (const Domain& domain : domains) space.add_domain(static_cast<uint64_t>(domain.capacity));
+  return space;
+}
+
+// What is left under `high` once every donor is filled to `low`.
+Space space_between(const FleetTable& table, Ceiling low, Ceiling high) {
+  std::vector<std::pair<uint32_t, uint64_t>> by_domain;
+  by_domain.reserve(table.donors.size());
+  for (const Donor& donor : table.donors) {
+    const uint64_t taken = std::max<uint64_t>(donor.copies, low.extents_of(donor.capacity));
+    const uint64_t allowed = high.extents_of(donor.capacity);
+    if (donor.stays() && allowed > taken) by_domain.emplace_back(donor.domain, allowed - taken);
+  }
+  std::ranges::sort(by_domain);
+  Space space;
+  for (auto next = by_domain.begin(); next != by_domain.end();) {
+    uint64_t room = 0;
+    for (const uint32_t domain = next->first; next != by_domain.end() && next->first == domain; ++next)
+      room += next->second;
+    space.add_domain(room);
+  }
+  return space;
+}
+
+bool holds_reserved_between(const FleetTable& table, Ceiling low, Ceiling high) {
+  return space_between(table, low, high).copies_left_over(table.reserved.extents, table.reserved.thirds) == 0;
+}
 
 Ceiling below_reserved(const FleetTable& table, Ceiling safe) {
   if (table.reserved.extents == 0) return safe;
   Ceiling fits(0, safe.largest_size);
   for (uint32_t too_high = safe.millionths; too_high - fits.millionths > 1;) {
     const Ceiling middle((fits.millionths + too_high) / 2, safe.largest_size);
-    (RoomBetween(table, middle, safe).holds(table.reserved) ? fits.millionths : too_high) = middle.millionths;
+    (holds_reserved_between(table, middle, safe) ? fits.millionths : too_high) = middle.millionths;
   }
   return fits;
 }
@@ -247,13 +270,6 @@ Domains all_domains(const FleetTable& table) {
   return {table, [](const Donor& /*donor*/) { return true; }};
 }
 
-// A domain takes only one copy of each extent.
-uint64_t copies_left_over(const std::vector<Domain>& domains, uint64_t extents, uint64_t copies) {
-  for (const Domain& domain : domains)
-    copies -= std::min({copies, static_cast<uint64_t>(domain.capacity), extents});
-  return copies;
-}
-
 // `lost` is a part of one of the domains, or nothing.
 std::optional<Shortage> shortage_after(std::vector<Domain> domains, const Domain& lost, uint64_t extents) {
   if (const auto own = std::ranges::find(domains, lost.id, &Domain::id); own != domains.end()) {
@@ -263,7 +279,7 @@ std::optional<Shortage> shortage_after(std::vector<Domain> domains, const Domain
   std::erase_if(domains, [](const Domain& domain) { return domain.capacity == 0; });
   if (domains.size() < 2) return Shortage{Shortage::Of::domains};
 
-  const uint64_t lacking = copies_left_over(domains, extents, kLeastCopies * extents);
+  const uint64_t lacking = space_of(domains).copies_left_over(extents, 0);
   double free = 0;
   for (const Domain& domain : domains) free += domain.free;
   if (lacking != 0) return Shortage{Shortage::Of::room, lacking};
@@ -313,14 +329,13 @@ Ceiling Room::ceiling_if_even(Claim claim) const {
 }
 
 uint64_t Room::extents_left(Claim claim) const {
-  const RoomBetween room(without_growing_donors(table_), 0, ceiling(claim));
-  const uint64_t fit = std::min(room.total / kLeastCopies, room.total - room.most);
+  const uint64_t fit = space_between(without_growing_donors(table_), 0, ceiling(claim)).extents();
   return static_cast<uint64_t>(std::clamp(room_for_partners(), 0.0, static_cast<double>(fit)));
 }
 
 bool Room::holds_reserved() const {
   const FleetTable useful = without_growing_donors(table_);
-  return RoomBetween(useful, 0, safe_ceiling(useful)).holds(table_.reserved);
+  return holds_reserved_between(useful, 0, safe_ceiling(useful));
 }
 
 uint64_t Room::extents_admitted() const {
@@ -353,14 +368,12 @@ double Room::room_for_partners() const {
   return least - static_cast<double>(table_.reserved.extents);
 }
 
-// All the extents must fit, and so must those with three copies alone.
 std::optional<Shortage> Room::shortage_of_thirds() const {
   if (table_.thirds == 0) return std::nullopt;
   std::vector<Domain> domains = Domains(table_, &Donor::stays).widest_first;
   std::erase_if(domains, [](const Domain& domain) { return domain.capacity == 0; });
   if (domains.size() < kMostCopies) return Shortage{Shortage::Of::domains};
-  const uint64_t lacking = std::max(copies_left_over(domains, table_.extents, table_.copies_wanted()),
-                                    copies_left_over(domains, table_.thirds, kMostCopies * table_.thirds));
+  const uint64_t lacking = space_of(domains).copies_left_over(table_.extents, table_.thirds);
   return lacking == 0 ? std::nullopt : std::optional(Shortage{Shortage::Of::room, lacking});
 }
 
