@@ -10,7 +10,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 # The first of each kind, and as many as CTest runs.
-SEEDS = {1: 500, 400_000_001: 60, 500_000_001: 300, 1_000_000_001: 40, 3_000_000_001: 200}
+SEEDS = {1: 500, 400_000_001: 60, 500_000_001: 300, 1_000_000_001: 40, 3_000_000_001: 200, 15_000_000_001: 40}
 
 
 @dataclass(frozen=True)
@@ -23,6 +23,7 @@ class Edit:
 OUTBOX = "src/host/paging/evicting/outbox.cpp"
 DROPS = "src/host/paging/calls/drops.cpp"
 LOADER = "src/host/paging/fetching/loader.cpp"
+CLEARING = "src/host/replicas/clearing.cpp"
 BUGS = {
     "free a frame after one acknowledgement": [
         Edit(OUTBOX, "if (missing.empty()) {", "if (missing.size() < targets.size()) { missing.clear();"),
@@ -81,6 +82,8 @@ BUGS = {
     "a host that has two copies gives up a third that it cannot reach": [
         Edit("src/host/replicas/extent_map.cpp", "(kept.size() == wanted() ||", "(true ||"),
     ],
+    "no copy moves to make room": [Edit(CLEARING, "(may_move || may_yield)", "((may_move && false) || may_yield)")],
+    "no third copy gives up its room": [Edit(CLEARING, "partners.size() >= kLeastCopies &&", "false &&")],
     "a host frees every rescue that it finds": [
         Edit("src/host/fleet/host_copies.cpp", "found.copy >= 2 * wire::kFirstRescue",
              "wire::is_rescue(found.copy)"),
