@@ -91,6 +91,7 @@ enum class Call : uint32_t {
   lock,             // The answer's value is 1 if the process may have `locked_pages` locked.
   fork_tidy,        // Does nothing. Only release 0.6.0 asks for it.
   no_addresses,  // The arena has no place for so many bytes. It is refused, so that it is told and counted.
+  lacks_room,    // The answer's value is 1 if the first page's extent has none, and so holds only zeros.
 };
 
 enum class Refusal : uint32_t {
@@ -156,6 +157,8 @@ struct Holds {
   alignas(64) Slots all_access;
   Slots writes;
   std::atomic<bool> forking;  // Holds all writes, and all orders too.
+  // The fork may be waiting for a write. So the daemon ends its hold if one has waited long.
+  std::atomic<bool> fork_yields;
   alignas(64) std::atomic<bool> awaited;
 };
 

@@ -276,7 +276,7 @@ std::optional<PageRange> Arena::plain_pages(uintptr_t address, size_t bytes) con
 
 bool Arena::is_plainly_empty(uintptr_t address, size_t bytes) const {
   const std::optional<PageRange> pages = plain_pages(address, bytes);
-  return pages && host_.evictor.channel().used.all(false, *pages);
+  return pages && host_.evictor.channel().used.all(false, *pages) && !commitment_.can_give_back(*pages);
 }
 
 PageRange Arena::next_used(PageRange pages) const {

@@ -83,6 +83,7 @@ class Arena {
   // See Commitment.
   farfence_error take_room(PageRange pages) { return commitment_.take_room(pages); }
   farfence_error keep_room(PageRange pages) { return commitment_.keep_room(pages); }
+  [[nodiscard]] bool lacks_room(Page page) const { return commitment_.lacks_room(page); }
   // A place for a new mapping. If there is none, the refusal is told and counted.
   std::optional<PageRange> find_place(size_t bytes);
 

@@ -68,10 +68,18 @@ farfence_error Commitment::keep_room(PageRange pages) {
   return error;
 }
 
+bool Commitment::lacks_room(Page page) const {
+  return on_touch().test(extent_of(page)) && host_.call(Call::lacks_room, {page, 1}) == FARFENCE_OK &&
+         host_.evictor.channel().mailbox.value != 0;
+}
+
 void Commitment::give_back(PageRange pages) {
+  can_give_back(pages) ? insist(Call::release, pages) : empty(pages);
+}
+
+bool Commitment::can_give_back(PageRange pages) const {
   const Extents whole{extent_of(pages.first + kExtentPages - 1), extent_of(pages.end())};
-  if (whole.first >= whole.end || !on_touch().all(true, whole.as_range())) return empty(pages);
-  insist(Call::release, pages);
+  return whole.first < whole.end && on_touch().all(true, whole.as_range());
 }
 
 void Commitment::clear(PageRange pages) {

@@ -17,12 +17,16 @@ class Commitment {
 
   // Commits every extent that the pages touch, or none. Those that were not backed read as zeros.
   farfence_error back(PageRange pages);
-  // The same, but they have their room now, until a fork or `give_back`.
+  // The same, but they have their room now, until `give_back`.
   farfence_error take_room(PageRange pages);
   // The same for as long as they are in use.
   farfence_error keep_room(PageRange pages);
+  // Whether its extent is known to have none, and so to hold only zeros.
+  [[nodiscard]] bool lacks_room(Page page) const;
   // Empties pages that stay backed. Whole extents that can get their room again give it up.
   void give_back(PageRange pages);
+  // Whether there are such extents. It needs no lock.
+  [[nodiscard]] bool can_give_back(PageRange pages) const;
 
   // Makes the pages read as zeros, and releases those of their extents that the regions no longer need.
   // The regions give all of these pages the same usage.

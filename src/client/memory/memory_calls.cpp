@@ -25,6 +25,11 @@ long lock_in_kernel(const Arena& arena, PageRange pages, int flags) {
   return arena.on_pages(SYS_mlock2, pages, flags);
 }
 
+// For a call that makes pages dirty. A write that found no room inside the kernel would end the process.
+bool take_room_to_populate(Arena& arena, const Region& region) {
+  return (region.usage.protection & PROT_WRITE) == 0 || arena.take_room(region.pages) == FARFENCE_OK;
+}
+
 // Those on addresses and on data.
 bool limits_allow_more(size_t bytes) {
   const long trial = map_local(bytes);
@@ -214,8 +219,10 @@ long MemoryCalls::advise_far(const Region& region, int advice) {
     case MADV_KEEPONFORK:
       arena_.set_flag(region.pages, &Usage::wiped_in_child, advice == MADV_WIPEONFORK);
       return 0;
-    case MADV_POPULATE_READ:
     case MADV_POPULATE_WRITE:
+      if (!take_room_to_populate(arena_, region)) return -ENOMEM;
+      [[fallthrough]];
+    case MADV_POPULATE_READ:
       return arena_.on_pages(SYS_madvise, region.pages, advice);
     case MADV_NORMAL:
     case MADV_RANDOM:
@@ -250,7 +257,8 @@ bool MemoryCalls::may_lock_more(uint32_t count) const {
 
 long MemoryCalls::lock_far(const Region& region, int flags) {
   arena_.set_locked(region.pages, true);
-  const long result = lock_in_kernel(arena_, region.pages, flags);
+  const bool has_room = (flags & MLOCK_ONFAULT) != 0 || take_room_to_populate(arena_, region);
+  const long result = has_room ? lock_in_kernel(arena_, region.pages, flags) : -ENOMEM;
   if (result < 0 && !region.usage.locked) unlock_far(region.pages);
   return result;
 }

@@ -9,7 +9,7 @@ alignas(kPageBytes) constinit std::array<std::byte, bytes_of(kBufferPages)> buff
 
 uintptr_t buffer_page(uint32_t index) { return reinterpret_cast<uintptr_t>(buffer.data()) + bytes_of(index); }
 
-// Visits each run of pages that may hold anything but zeros, an extent at most. `visit` returns how many of
+// Visits each run of pages that may hold anything but zeros, within one extent. `visit` returns how many of
 // them it has dealt with, or a negative errno, which ends the walk.
 template <typename Visit>
 long for_each_used(const Arena& arena, PageRange pages, Visit visit) {
@@ -17,7 +17,7 @@ long for_each_used(const Arena& arena, PageRange pages, Visit visit) {
   arena.regions().any_of(pages, [&](const Region& region) {
     const Page end = region.pages.end();
     for (Page page = region.pages.first; region.usage.backed && done >= 0 && page < end;) {
-      const PageRange run = arena.next_used({page, std::min(kExtentPages, end - page)});
+      const PageRange run = arena.next_used({page, std::min(first_page_of(extent_of(page) + 1), end) - page});
       done = run.count != 0 ? visit(run) : 0;
       page = run.first + done;
     }
@@ -46,9 +46,7 @@ long Mover::take_to(PageRange vacant) {
     const Hold arriving = arena_.hold_access(vacant);
     if (arena_.map(vacant, kReadWrite, Arena::Contents::to_come) != FARFENCE_OK) return -ENOMEM;
     taken_ = {vacant.first, 0};
-    // The source needs room too, in case its pages have to be put back.
-    const bool has_room = take_room(source_, source_.first) && take_room(source_, vacant.first);
-    result = has_room ? carry(source_, vacant.first, Users::any) : -ENOMEM;
+    result = take_room(source_, vacant.first) ? carry(source_, vacant.first, Users::any) : -ENOMEM;
   }
   if (result == 0) {
     vacate_until(source_.end(), Users::any);
@@ -87,11 +85,19 @@ void Mover::put_back() {
   carry_surely(taken_, source_.first);
 }
 
-// Pages arrive dirty, and without a fault. Neighbouring extents are asked for together.
+// Pages arrive dirty, and without a fault. After this, any that is not all zeros has room there, and it keeps
+// its room in the source. Neighbouring extents are asked for together.
 bool Mover::take_room(PageRange from, Page to) {
   PageRange wanted;
-  const auto take_wanted = [&] { return wanted.count == 0 || take_room(std::exchange(wanted, {})); };
+  Extent examined = kArenaExtents;
+  bool only_zeros = false;
+  const auto take_wanted = [&] {
+    return wanted.count == 0 || arena_.take_room(std::exchange(wanted, {})) == FARFENCE_OK;
+  };
   const long result = for_each_used(arena_, from, [&](PageRange run) -> long {
+    if (std::exchange(examined, extent_of(run.first)) != extent_of(run.first))
+      only_zeros = arena_.lacks_room(run.first);
+    if (only_zeros) return run.count;
     const Page first = to + (run.first - from.first);
     if (extent_of(first) > extent_of(wanted.end() - 1) + 1 && !take_wanted()) return -ENOMEM;
     if (wanted.count == 0) wanted.first = first;
@@ -101,11 +107,11 @@ bool Mover::take_room(PageRange from, Page to) {
   return result == 0 && take_wanted();
 }
 
-bool Mover::take_room(PageRange pages) {
-  if (with_room_.contains(pages.first) && with_room_.contains(pages.end() - 1)) return true;
-  if (arena_.take_room(pages) != FARFENCE_OK) return false;
-  const Page first = first_page_of(extent_of(pages.first));
-  with_room_ = {first, first_page_of(extent_of(pages.end() - 1) + 1) - first};
+// An earlier daemon does not say what lacks room, and so is asked for it.
+bool Mover::has_room(Page page) {
+  if (extent_of(page) == with_room_) return true;
+  if (arena_.lacks_room(page) || arena_.take_room({page, 1}) != FARFENCE_OK) return false;
+  with_room_ = extent_of(page);
   return true;
 }
 
@@ -125,7 +131,7 @@ long Mover::carry_first(PageRange run, Page to, Users users) {
   constexpr uint32_t kWorthMoving = 16;
   constexpr int kTries = 20;
   constexpr timespec kPause{.tv_sec = 0, .tv_nsec = 1'000'000};
-  if (!take_room({to, run.count})) return -ENOMEM;  // Reads may have brought more pages into use.
+  run.count = std::min(run.count, first_page_of(extent_of(to) + 1) - to);
   if (arena_.is_resident({run.first, std::min(run.count, kWorthMoving)})) {
     if (const uint32_t moved = move(run, to, users)) return moved;
   }
@@ -140,6 +146,7 @@ long Mover::carry_first(PageRange run, Page to, Users users) {
 }
 
 uint32_t Mover::move(PageRange run, Page to, Users users) {
+  if (!has_room(to)) return 0;
   vacate_until(run.end(), users);
   const uint32_t moved = arena_.move(run, to);
   vacate_until(run.first + moved, users);
@@ -152,7 +159,9 @@ long Mover::copy(PageRange run, Page to, Users users) {
   for (uint32_t first = 0, end = 0; first < run.count; first = ++end) {
     while (end < run.count && copy_unless_zeros(arena_.address_of(run.first + end), buffer_page(end - first)))
       ++end;
-    if (end != first) arena_.fill({to + first, end - first}, buffer_page(0));
+    if (end == first) continue;
+    if (!has_room(to) && arena_.take_room({to, 1}) != FARFENCE_OK) return -ENOMEM;  // A write raced the hold.
+    arena_.fill({to + first, end - first}, buffer_page(0));
   }
   vacate_until(run.end(), users);
   arena_.discard(run);  // So that the old pages are neither kept in the cache nor written back.

@@ -28,7 +28,7 @@ class Mover {
   enum class Users : uint8_t { caller, any };
 
   bool take_room(PageRange from, Page to);
-  bool take_room(PageRange pages);
+  bool has_room(Page page);
   long carry(PageRange from, Page to, Users users);
   void carry_surely(PageRange from, Page to);
   long carry_first(PageRange run, Page to, Users users);
@@ -38,7 +38,7 @@ class Mover {
 
   Arena& arena_;
   const PageRange source_;
-  PageRange with_room_;
+  Extent with_room_ = kArenaExtents;
   Hold writes_;
   Hold vacated_;     // The start of the source, where pages may be gone.
   PageRange taken_;  // Where those pages are.

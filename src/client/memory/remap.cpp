@@ -175,7 +175,9 @@ void MemoryCalls::protect_and_lock(const Span& span, Usage usage) {
   if (!usage.locked) return;
   const int flags = (usage.protection & PROT_READ) != 0 ? 0 : MLOCK_ONFAULT;
   if (span.outside()) mlock(span.address, span.bytes, flags);
-  arena_.regions().for_each(span.inside, [&](const Region& region) { lock_far(region, flags); });
+  arena_.regions().for_each(span.inside, [&](const Region& region) {
+    if (lock_far(region, flags) < 0) lock_far(region, MLOCK_ONFAULT);  // Linux, too, fills only what it can.
+  });
 }
 
 // Gives new pages the attributes of the mapping that they continue.
