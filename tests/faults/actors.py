@@ -14,7 +14,7 @@ from users import NOBODY, as_nobody
 
 ACTOR = CLIENTS / "actor"
 BLOCK = 1024  # As a stride, it uses one page of each 4 MiB. That takes as much room as using all, and is quick.
-FLUSH = "protect 1; protect 3"  # Sends all changes out. A fork shares only blocks that have none left.
+FLUSH = "protect 1; protect 3"  # Sends all changes out.
 
 
 class Actor:

@@ -6,7 +6,7 @@ ColdRanges::ColdRanges(const Arena& arena, channel::Channel& channel) : arena_(a
   constexpr uint32_t kStepPages = 8 * kExtentPages;
   // Free pages may bear guard marks, which the child needs.
   arena.regions().for_each({0, kArenaPages}, [&](const Region& region) {
-    if (!region.usage.backed) return;
+    if (!region.usage.backed || channel.holds.fork_yields) return;
     const auto is_cold = [&](Page first) {
       return first + kStepPages <= region.pages.end() && channel.resident.all(false, {first, kStepPages});
     };

@@ -35,6 +35,8 @@ constexpr int kAttemptsWithOneDaemon = 4;
 enum class Attempt : uint8_t { must_wait, may_give_up, gave_up };
 [[gnu::tls_model("initial-exec")]] constinit thread_local Attempt attempt = Attempt::must_wait;
 
+constinit std::atomic<bool> has_own_supervisor = false;
+
 void close_far_memory(Arena& arena) {
   if (const long result = arena.set_inherited(false); result < 0)
     stop_program({"cannot keep far memory from children: ", cause_of(result)});
@@ -116,7 +118,7 @@ void await_adoption(HostLink& host, long child, Birth& birth) {
     }
     const uint64_t present = channel.daemon_incarnation;
     attempts = std::exchange(daemon, present) == present ? attempts + 1 : 1;
-    return error == FARFENCE_OK && attempts <= kAttemptsWithOneDaemon;
+    return error == FARFENCE_OK && channel.holds.forking && attempts <= kAttemptsWithOneDaemon;
   };
   while (await_attempt(host, child, birth)) {
     const bool renewed = renew_snapshot();
@@ -177,6 +179,7 @@ std::optional<uint64_t> freeze(Attachment& attachment, const Arguments& argument
     const std::optional<Message> obstacle =
         why_not_fork(attachment.invitation.socket.sun_path, host.evictor.userfaults().stripes());
     dirty_own_words(attachment.arena, arguments);
+    channel.holds.fork_yields = has_own_supervisor.load();
     channel.holds.forking = true;
     if (host.call(channel::Call::fork_confirm) != FARFENCE_OK || channel.mailbox.value != ticket) continue;
     if (!obstacle) return ticket;
@@ -211,6 +214,7 @@ long clone_with_arena(Attachment& attachment, const Arguments& arguments) {
     adopt_or_end(attachment, birth, parent);
     return 0;
   }
+  attachment.host.evictor.channel().holds.fork_yields = false;
   if (child > 0) await_adoption(attachment.host, child, birth);
   end_fork(attachment.host);
   if (birth.state != Birth::adopted && !birth.trouble.view().empty())
@@ -270,6 +274,8 @@ int fork_through_libc(Attachment& attachment, int (*libcs_fork)()) {
   errno = ENOMEM;
   return -1;
 }
+
+void note_own_supervisor() { has_own_supervisor = true; }
 
 std::optional<long> handle_fork(Attachment& attachment, SystemCall& call) {
   Arguments arguments = call.number == SYS_fork ? Arguments{SIGCHLD} : call.arguments;

@@ -1,6 +1,6 @@
 // Fork
 //
-// 0. fork_look, until no repair is awaited. Meanwhile nothing is held that other threads need.
+// 0. fork_look, until no repair or move is awaited. Meanwhile nothing is held that other threads need.
 // 1. fork_begin: the daemon stops orders and commits a snapshot, or refuses, and fork fails with ENOMEM.
 // 2. The parent holds all writes and orders, which every later daemon honours. fork_confirm says that the
 //    snapshot still stands, or else the fork begins again.
@@ -14,6 +14,9 @@
 // the fork, and the others have not changed since. The parent asks for another snapshot, and the child takes
 // the others from that: see inheritance.h. All this happens inside the system call as libc sees it, so the
 // child has run none of the program's code.
+//
+// If the program supervises its own system calls, step 3 may wait for a thread that writes. The daemon then
+// ends the hold, and the fork can get no second snapshot.
 //
 // The real fork is never repeated. A child that cannot be served is killed, and fork returns its pid.
 //
@@ -32,6 +35,9 @@ std::optional<Message> why_socket_is_hidden(const char* socket);
 // have taken every lock of malloc. So step 0 comes first, and again if that call finds that a donor has
 // failed.
 int fork_through_libc(Attachment& attachment, int (*libcs_fork)());
+
+// The program is about to install a seccomp filter with a listener.
+void note_own_supervisor();
 
 // For fork and clone.
 std::optional<long> handle_fork(Attachment& attachment, SystemCall& call);

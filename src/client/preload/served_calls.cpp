@@ -236,6 +236,7 @@ std::optional<long> handle_system_call(Attachment& attachment, SystemCall& call)
       return take_descriptor(arguments);
     case SYS_seccomp:
       if (attached && filters_all_threads(arguments)) attachment.host.evictor.expect_filter();
+      if ((arguments[1] & SECCOMP_FILTER_FLAG_NEW_LISTENER) != 0 && arguments[2] != 0) note_own_supervisor();
       [[fallthrough]];
     case SYS_prctl:
       if (static_cast<int>(arguments[0]) ==

@@ -81,6 +81,30 @@ TEST_F(PartitionTest, ScatteredDirtyPagesShareAMessageIfTheyHaveTheSameDonors) {
   EXPECT_EQ(pages, kExtents);
 }
 
+TEST_F(PartitionTest, ACopyMovesIfItsDonorHasNoRoomForAWrite) {
+  Partition partition(parts_, {{{.pages = {0, 1}, .dirty = true}}}, false, now_);
+  flush(partition, 1);
+  wire::PageItem item = writes_.at(0).items.at(0);
+  item.status = wire::Status::no_room;
+  const DonorIndex donor = replicas_.map.find(0, item.copy)->donor();
+  wire::Writer reply;
+  reply.put(wire::Header{.kind = wire::Kind::write, .count = 1, .id = donor, .stamp = kGeneration}).put(item);
+  partition.open_reply(reply.bytes(), lane_);
+  partition.take_reply(lane_, now_);
+
+  EXPECT_EQ(replicas_.map.copies(0).size(), kDonors);
+  EXPECT_EQ(replicas_.map.leaving(0), item.copy);
+}
+
+TEST_F(PartitionTest, OnlyAnUnchangedExtentStaysSharedForAnEarlierDaemon) {
+  auto& extents = replicas_.record.extents;
+  extents[0].shared_since = extents[1].shared_since = 1;
+  const std::vector<ResidentRun> resident{{.pages = {0, 1}}, {.pages = {kExtentPages, 1}, .dirty = true}};
+  const Partition partition(parts_, resident, false, now_);
+  EXPECT_EQ(extents[0].shared_since, 1);
+  EXPECT_EQ(extents[1].shared_since, 0);
+}
+
 TEST_F(PartitionTest, AWriteThatWentToARescueGoesToANewCopyWithoutATimeout) {
   ExtentMap& map = replicas_.map;
   const auto add = [&](CopyRef copy) {

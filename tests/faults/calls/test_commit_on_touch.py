@@ -136,9 +136,8 @@ def test_a_write_that_finds_no_room_fails_with_the_cause(make_rig, terms, line, 
     assert rig.node("host0")["refusals"][cause] == 1
 
 
-def test_relatives_share_room_until_they_differ_and_repair_keeps_it_so(make_rig):
-    """The fleet could not hold the five processes' memory apart."""
-    rig = make_rig(donors=4)
+def test_relatives_keep_their_room_through_restarts_and_repairs(make_rig):
+    rig = make_rig(donors=4, donor_mib=1024)
     parent = start(rig, "allocate(192)", "write(192, 1)", "has(192, 1)", "fork('has(192, 1)')", "fork('has(192, 1)')")
     rig.restart("host0")
     do(parent, "fork('has(192, 1)')", "fork('write(16, 3) or has(16, 3)')")
@@ -155,37 +154,13 @@ def test_relatives_share_room_until_they_differ_and_repair_keeps_it_so(make_rig)
     await_held(rig, 0, INTERPRETER_MIB)
 
 
-def test_a_parent_keeps_its_grants_and_a_fork_takes_room_for_dirty_pages(make_rig):
-    rig = make_rig(donor_mib=128)
-    parent = start(rig, "allocate(64)", "write(64, 1)", "has(64, 1)", "fork('True')")
+def test_on_full_donors_both_sides_of_a_fork_can_rewrite_what_was_written(make_rig):
+    rig = make_rig(donor_mib=192)
+    parent = start(rig, "allocate(1024)", "write(64, 1)", "has(64, 1)",
+                   "fork('has(64, 1) and not write(64, 3) and has(64, 3)')")
     fill_donors(rig)
     assert ask(parent, "fork('True')") == NO_MEMORY
-    do(parent, "write(64, 2)", "has(64, 2)")
-    assert ask(parent, "reap()") == str(-signal.SIGKILL)
-    assert "what its parent has written since the fork" in parent.communicate(timeout=PATIENCE)[1]
-
-
-def test_a_parent_waits_out_a_donors_absence_before_it_has_a_child_killed(make_rig):
-    rig = make_rig(donors=4, donor_mib=128)
-    rig.kill("donor3")
-    parent = start(rig, "allocate(24)", "write(24, 1)")
-
-    def fork_shares_an_extent():
-        """It takes room at once for each extent that has a dirty page, and now and then all have one."""
-        do(parent, "has(24, 1)", "fork('has(24, 1)')")
-        held = {each["pid"]: each["committed_bytes"] for each in rig.partitions()}
-        if held[int(ask(parent, "children[0][0]"))] < held[parent.pid]:
-            return True
-        do(parent, "reap()")
-
-    wait_until(fork_shares_an_extent)
-    ballast = fill_donors(rig)
-    tell(parent, "write(24, 2)")
-    wait_until(lambda: any(each["waits_for"] == "room on the donors" for each in rig.partitions()))
-    rig.outlast_grace()
-    ballast.kill()
-    assert next_line(parent) == "None"
-    do(parent, "reap()", "has(24, 2)")
+    do(parent, "write(64, 2)", "has(64, 2)", "reap()")
 
 
 def test_mremap_takes_room_only_for_what_it_moves(make_rig):

@@ -19,7 +19,6 @@ def await_child(actor):
         pass
 
 
-@pytest.mark.known_bug("long-calls-hold-up-other-threads", shows="an allocation waited", depends_on_timing=True)
 def test_other_threads_allocate_while_a_fork_moves_copies(make_rig):
     rig = make_rig(donors=10, donor_mib=96, link="250Mbit")
     await_memory(rig)
@@ -46,8 +45,6 @@ def test_other_threads_write_while_a_resumed_fork_waits_for_a_repair(make_rig):
     assert_no_stall([service], 0, "a write")
 
 
-@pytest.mark.known_bug("resumed-fork-loses-its-room", shows="fork returned a child that was killed",
-                       depends_on_timing=True)
 def test_a_fork_gives_a_living_child_or_none_though_its_room_is_taken_while_the_daemon_is_down(make_rig):
     rig = make_rig(hosts=2, donor_mib=128)
     await_memory(rig)

@@ -51,7 +51,6 @@ def test_sigterm_ends_a_process_whose_memory_call_waits_for_its_far_stack(rig):
     assert holds_within(4, lambda: all(program.poll() for program in programs)), "some outlive SIGTERM"
 
 
-@pytest.mark.known_bug("fork-hangs-under-own-supervisor", shows="it hangs")
 def test_a_fork_ends_though_a_supervising_thread_writes_to_far_memory(rig):
     program = rig.start([HABITS, "fork-under-own-supervisor"], attach="late")
     assert holds_within(6, lambda: program.poll() is not None), "it hangs"

@@ -1,1 +1,1 @@
-"""Runs that commit on touch, and the room that their processes share."""
+"""Runs that commit on touch, and the room of their forks."""

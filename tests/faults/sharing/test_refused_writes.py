@@ -11,15 +11,12 @@ from local_cluster import MiB
 from record import anonymous_bytes
 
 
-@pytest.mark.known_bug("refused-write-is-misremembered", shows="told to write: ended with status -9",
-                       depends_on_timing=True)
 def test_a_handler_that_takes_a_while_to_free_memory_may_go_on(make_rig):
     rig = make_rig(donor_mib=100)
     await_memory(rig)
     Actor(rig, "job", "fill 64 8", "map 64 8", "free-former-at-sigbus 750000", "write", "read", commit="touch")
 
 
-@pytest.mark.known_bug("refused-write-is-misremembered", shows="the second refusal took", depends_on_timing=True)
 def test_a_later_write_to_a_refused_block_fails_quickly(rig):
     job = Actor(rig, "job", "map 64", commit="touch", commit_limit="32M")
     assert job.ask("write") == "SIGBUS"
@@ -29,7 +26,6 @@ def test_a_later_write_to_a_refused_block_fails_quickly(rig):
     assert (took := time.monotonic() - began) < 1.5, f"the second refusal took {took:.1f} s"
 
 
-@pytest.mark.known_bug("two-refused-threads-hang", shows="the process lives on", depends_on_timing=True)
 def test_two_threads_that_find_no_room_in_system_calls_end_the_process(rig):
     job = Actor(rig, "job", "thread 2; load 64", commit="touch", commit_limit="32M")
     end = job.answer(patience=12)
@@ -37,7 +33,6 @@ def test_two_threads_that_find_no_room_in_system_calls_end_the_process(rig):
     assert end in [f"ended with status {-number}" for number in (signal.SIGKILL, signal.SIGBUS)]
 
 
-@pytest.mark.known_bug("mremap-short-of-room-kills", shows="mremap ended with status", depends_on_timing=True)
 def test_an_mremap_with_nearly_enough_room_succeeds_or_fails(rig):
     for cache_mib in 8, 16, 24:
         for room_mib in range(60, 132, 4):
@@ -46,6 +41,16 @@ def test_an_mremap_with_nearly_enough_room_succeeds_or_fails(rig):
             assert (answer := job.ask("move")) in (0, "ENOMEM"), f"mremap {answer}"
             job.do("read 32")
             job.kill()
+
+
+def test_an_mremap_takes_no_room_for_what_was_only_read(rig):
+    Actor(rig, "job", "map 256 64", "read", "write 8", "move", "read", commit="touch", commit_limit="64M")
+
+
+def test_an_mlock_that_lacks_room_fails(rig):
+    job = Actor(rig, "job", "map 64", "write-page 0", "map 8", commit="touch", commit_limit="8M", reserve="32M")
+    assert job.ask("lock") == "ENOMEM"
+    job.do("read")
 
 
 @pytest.mark.known_bug("huge-mapping-is-partly-local", shows="it was granted in local memory")

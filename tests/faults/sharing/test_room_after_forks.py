@@ -13,7 +13,6 @@ def committed_mib(rig, name):
     return sum(partition["committed_bytes"] for partition in rig.partitions(name)) // MiB
 
 
-@pytest.mark.known_bug("busy-parents-child-takes-uncounted-room", shows="nobody is charged", depends_on_timing=True)
 def test_all_the_room_of_a_busy_parents_child_is_counted(make_rig):
     rig = make_rig(donor_mib=4096, unbacked=True, link="100Mbit")
     for _ in range(3):
@@ -25,18 +24,16 @@ def test_all_the_room_of_a_busy_parents_child_is_counted(make_rig):
         rig.wait_for(lambda status: status["committed_bytes"] == 0)
 
 
-@pytest.mark.known_bug("detached-parent-yields-to-its-child", shows="told to write: SIGBUS", depends_on_timing=True)
-def test_a_parent_that_has_detached_still_comes_before_its_child(make_rig):
+def test_a_parent_that_has_detached_keeps_its_room_and_so_does_its_child(make_rig):
     rig = make_rig(donor_mib=128)
     parent = Actor(rig, "parent", "fill 48", FLUSH, commit="touch", limit="4M")
     parent.detach()
     wait_until(lambda: len(rig.partitions()) == 1)
     parent.do("child")
     fill_donors(rig)
-    parent.do("write", "read")
+    assert parent.do("write", "read", "failed-children") == 0
 
 
-@pytest.mark.known_bug("zeros-lose-their-room", shows="told to write: SIGBUS")
 def test_memory_that_was_cleared_keeps_its_room_through_a_fork(make_rig):
     rig = make_rig(donor_mib=128)
     owner = Actor(rig, "owner", "map 48", "clear", "helper", commit="touch", limit="4M")
@@ -44,7 +41,6 @@ def test_memory_that_was_cleared_keeps_its_room_through_a_fork(make_rig):
     owner.do("write", "read")
 
 
-@pytest.mark.known_bug("empty-blocks-keep-their-room", shows="stay committed", depends_on_timing=True)
 def test_discarding_whole_blocks_returns_their_room_though_they_are_empty(rig):
     job = Actor(rig, "job", "fill 128 8", "discard 1024 1024", commit="touch")
     time.sleep(1)  # For the daemon to take note of those.
@@ -52,8 +48,6 @@ def test_discarding_whole_blocks_returns_their_room_though_they_are_empty(rig):
     assert holds_within(3, lambda: committed_mib(rig, "job") <= 8), f"{committed_mib(rig, 'job')} MiB stay committed"
 
 
-@pytest.mark.known_bug("process-limit-counts-a-shared-block-twice", shows="the child was killed",
-                       depends_on_timing=True)
 def test_a_parent_at_the_limit_for_a_process_may_rewrite_its_memory(make_rig):
     rig = make_rig(process_commit_limit="32M")
     parent = Actor(rig, "parent", "map 64", commit="touch", limit="4M")
@@ -62,16 +56,15 @@ def test_a_parent_at_the_limit_for_a_process_may_rewrite_its_memory(make_rig):
     assert not holds_within(1, lambda: parent.do("failed-children")), "the child was killed"
 
 
-@pytest.mark.known_bug("reads-unshare-blocks", shows="reads took", depends_on_timing=True)
-def test_a_service_that_only_reads_goes_on_sharing_its_blocks(make_rig):
+@pytest.mark.parametrize("memory", ["fill 96", "map 96"])
+def test_a_service_that_only_reads_takes_no_room(make_rig, memory):
     rig = make_rig(polling_cores=2)
-    service = Service(rig, "service", "fill 96", FLUSH, "thread 2; pid", "child", commit="touch", limit="4M")
+    service = Service(rig, "service", memory, FLUSH, "thread 2; pid", "child", commit="touch", limit="4M")
     before = committed_mib(rig, "service")
     service.do("thread; repeat; read-any", "thread; repeat; read-again")
     assert not holds_within(6, lambda: committed_mib(rig, "service") > before + 8), "reads took room"
 
 
-@pytest.mark.known_bug("cut-refuses-a-rewrite", shows="the write did not wait: SIGBUS", depends_on_timing=True)
 def test_a_rewrite_waits_through_a_long_cut_though_the_program_once_forked(rig):
     job = Actor(rig, "job", "fill 32", FLUSH, "helper", commit="touch", limit="4M")
     wait_until(lambda: len(rig.partitions()) == 1)
@@ -87,14 +80,12 @@ def dirty_parent_of_one(rig):
     return Actor(rig, "parent", "child", "fill 32", commit="touch", attach="at-once")
 
 
-@pytest.mark.known_bug("second-fork-flushes-under-locks", shows="an allocation waited", depends_on_timing=True)
 def test_other_threads_allocate_during_a_second_fork(make_rig):
     parent = dirty_parent_of_one(make_rig(link="100Mbit", cache="256M"))
     parent.do("thread; repeat; borrow 1; sleep 1000", "helper")
     assert_no_stall([parent], 0, "an allocation")
 
 
-@pytest.mark.known_bug("second-fork-flushes-under-locks", shows="neither returned nor failed", depends_on_timing=True)
 def test_a_second_fork_ends_though_no_donor_takes_pages(make_rig):
     rig = make_rig(link="100Mbit", cache="256M")
     parent = dirty_parent_of_one(rig)
@@ -104,8 +95,7 @@ def test_a_second_fork_ends_though_no_donor_takes_pages(make_rig):
     assert parent.answer(patience=45) != "no answer", "the fork has neither returned nor failed"
 
 
-@pytest.mark.known_bug("children-are-killed-beside-room", shows="the child was killed", depends_on_timing=True)
-def test_a_parents_write_spares_its_child_if_moves_can_make_the_room(make_rig):
+def test_a_parents_write_spares_its_child_in_a_large_and_uneven_fleet(make_rig):
     rig = make_rig(donor_mib=8192, unbacked=True)
     parent = Actor(rig, "parent", "fill 32", FLUSH, "child", commit="touch", limit="4M")
     fill_donors(rig)

@@ -19,6 +19,12 @@ array = numpy.ones(512 << 17)
 with multiprocessing.get_context("fork").Pool(8):
     time.sleep(3)
 """
+SNAPSHOT = """
+import numpy, os, time
+array = numpy.ones(512 << 17)
+os.fork()
+time.sleep(3)
+"""
 SLEEP = "class Sleep { public static void main(String[] words) throws Exception { Thread.sleep(3000); } }"
 FILL = """
 import ctypes, mmap, time
@@ -40,7 +46,7 @@ def idle_jobs(python: str) -> list[Job]:
         return Job(name, lambda trial: trial.output_of(python, "-c", text).decode(), 0, 0)
 
     return [script("pandas", "import pandas, time; time.sleep(3)"), Job("sleeping-jvm", sleeping_jvm, 0, 0),
-            script("pool", POOL)]
+            script("pool", POOL), script("snapshot", SNAPSHOT)]
 
 
 def peaks(job: Job, cluster: Cluster, commit: str) -> tuple[int, int]:

@@ -51,7 +51,10 @@ void Calls::accept() {
 }
 
 Instant Calls::step(Outgoing& outgoing, Instant now) {
-  if (now - looked_at_ > kLongestBetweenLooks) fork_waits_since_ = kNever;
+  if (now - looked_at_ > kLongestBetweenLooks) {
+    fork_waits_since_ = kNever;
+    if (!snapshot_) repair_wait_.reset();
+  }
   if (!call_) return kNever;
   if (resting_until_ == kNever) resting_until_ = now + kRest;
   if (resting_until_ > now) return *resting_until_;
@@ -109,6 +112,9 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
       return flush(call);
     case Kind::take_in:
       return take_in(call.pages);
+    case Kind::lacks_room:
+      call.value = context_.committed(call.pages.first) ? 0 : 1;
+      return Refusal::none;
     case Kind::lock:
       call.value = context_.frames.lock(context_.channel.locked_pages) ? 1 : 0;
       return Refusal::none;
@@ -122,32 +128,42 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
       if (context_.fork == ForkStage::frozen) call.value = snapshot_->ticket();
       return Refusal::none;
     case Kind::fork_end:
-      context_.sole_copy_under_fork = false;
+      context_.sole_copy_under_fork = fork_was_granted_ = false;
       if (context_.fork == ForkStage::handed_over) ration_copies(context_);
       snapshot_.reset();
+      repair_wait_.reset();
       return Refusal::none;
   }
   return Refusal::unknown;
 }
 
 // A program must not be refused the room of one that has ended before it.
-Calls::Verdict Calls::commit(Call& call, Instant now) {
-  if (call.refusal) return unback(call);
-  if (!call.begun) {
-    const bool ends = context_.surroundings.has_ends_to_tend();
-    if (ends && call.refused_at && now - *call.refused_at < Commitment::kPatience) return std::nullopt;
-    call.deserves_retry = ends && !call.refused_at;
-  }
-  const Verdict verdict = try_commit(call, now);
-  if (!verdict || verdict == Refusal::none) return verdict;
-  if (verdict != Refusal::capacity || !call.deserves_retry) {
-    call.refusal = verdict;
-    return unback(call);
-  }
-  charge_.expect(0);
+bool Calls::awaits_ends(Call& call, Instant now) const {
+  if (call.begun) return false;
+  const bool ends = context_.surroundings.has_ends_to_tend();
+  call.deserves_retry = ends && !call.refused_at;
+  return ends && call.refused_at && now - *call.refused_at < Commitment::kPatience;
+}
+
+bool Calls::tries_again(Call& call, Refusal refusal, Instant now) {
+  if ((refusal != Refusal::capacity && refusal != Refusal::limit) || !call.deserves_retry) return false;
   call.begun = false;
   call.refused_at = now;
-  return std::nullopt;
+  call.cause.clear();
+  return true;
+}
+
+Calls::Verdict Calls::commit(Call& call, Instant now) {
+  if (call.refusal) return unback(call);
+  if (awaits_ends(call, now)) return std::nullopt;
+  const Verdict verdict = try_commit(call, now);
+  if (!verdict || verdict == Refusal::none) return verdict;
+  if (tries_again(call, *verdict, now)) {
+    charge_.expect(0);
+    return std::nullopt;
+  }
+  call.refusal = verdict;
+  return unback(call);
 }
 
 Calls::Verdict Calls::unback(Call& call) {
@@ -275,6 +291,7 @@ void Calls::release(PageRange pages) {
     context_.map.close(*at);
   }
   context_.replicas.unback_closed(first, extent_of(pages.end()));
+  room_.forget(first, extent_of(pages.end()));
   context_.table.count_change();
 }
 
@@ -306,7 +323,7 @@ Calls::Verdict Calls::take_in(PageRange pages) {
 // Forks that overlap share one wait, and its verdict.
 Refusal Calls::look_before_fork(Call& call, Instant now) {
   if (!repair_wait_ || (call.kind == Kind::fork_look && fork_waits_since_ == kNever))
-    repair_wait_.emplace(context_.map, repair_, Standstill(), now);
+    repair_wait_.emplace(context_.replicas, context_.fleet, repair_, charge_.claim(), now);
   const Verdict verdict = repair_wait_->step(now);
   looked_at_ = now;
   fork_waits_since_ = verdict ? kNever : std::min(fork_waits_since_, now);
@@ -328,16 +345,31 @@ Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
   if (!call.begun && !context_.channel.holds.forking &&
       !context_.frames.may_fork(context_.surroundings.page_faults() + context_.usage.total_admitted))
     return std::nullopt;
+  if (awaits_ends(call, now)) return std::nullopt;
+  const Verdict verdict = try_fork(call, outgoing, now);
+  if (verdict && verdict != Refusal::none) {
+    snapshot_.reset();
+    repair_wait_.reset();
+    if (tries_again(call, *verdict, now)) return std::nullopt;
+  }
+  return context_.surroundings.is_stopping() ? std::nullopt : verdict;  // It may not have seen this child.
+}
+
+Calls::Verdict Calls::try_fork(Call& call, Outgoing& outgoing, Instant now) {
   if (!std::exchange(call.begun, true)) {
+    // Its child exists, and has lost the room that it was granted. So it gets that back as a repair would.
+    const bool is_resumed = fork_was_granted_ && context_.fork != ForkStage::handed_over;
     snapshot_.reset();
     if (room_.give_back_unused()) charge_.review();
     if (const Result<> allowed = charge_.check_limits(context_.map.count_committed()); !allowed)
       return refuse(call, Refusal::limit, allowed.error());
     auto child = context_.surroundings.expect_child();
     if (!child) return refuse(call, Refusal::host, child.error());
-    const bool follows_a_look = repair_wait_ && now - looked_at_ <= kLongestBetweenLooks;
-    snapshot_.emplace(context_, loader_, outbox_, eviction_, repair_, std::move(*child), charge_.claim(),
-                      follows_a_look ? repair_wait_->standstill() : Standstill(), now);
+    if (is_resumed || !repair_wait_)
+      repair_wait_.emplace(context_.replicas, context_.fleet, repair_,
+                           is_resumed ? Claim::repair : charge_.claim(), now);
+    repair_wait_->renew_hope(now);
+    snapshot_.emplace(context_, loader_, outbox_, eviction_, *repair_wait_, std::move(*child), now);
   }
   call.value = snapshot_->ticket();
   Verdict verdict = snapshot_->step(outgoing, budget_, now);
@@ -349,15 +381,14 @@ Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
   call.awaits_repair_since = snapshot_->awaits_repair() ? std::min(call.awaits_repair_since, now) : kNever;
   if (!verdict && call.kind == Kind::fork_try && call.awaits_repair_since < now - kPatienceOfTry) {
     // The fork looks again next, and its wait goes on.
-    repair_wait_.emplace(snapshot_->repair_wait());
     looked_at_ = now;
     fork_waits_since_ = std::min(fork_waits_since_, now);
     snapshot_.reset();
     call.value = 0;
     return Refusal::none;
   }
-  if (verdict && verdict != Refusal::none) snapshot_.reset();
-  return context_.surroundings.is_stopping() ? std::nullopt : verdict;  // It may not have seen this child.
+  fork_was_granted_ |= verdict == Refusal::none;
+  return verdict;
 }
 
 }  // namespace farfence::host

@@ -51,6 +51,8 @@ class Calls {
   using Verdict = std::optional<channel::Refusal>;
 
   Verdict carry_out(Call& call, Outgoing& outgoing, Instant now);
+  bool awaits_ends(Call& call, Instant now) const;
+  static bool tries_again(Call& call, channel::Refusal refusal, Instant now);
   Verdict commit(Call& call, Instant now);
   Verdict try_commit(Call& call, Instant now);
   Verdict unback(Call& call);
@@ -59,6 +61,7 @@ class Calls {
   Verdict take_in(PageRange pages);
   channel::Refusal look_before_fork(Call& call, Instant now);
   Verdict begin_fork(Call& call, Outgoing& outgoing, Instant now);
+  Verdict try_fork(Call& call, Outgoing& outgoing, Instant now);
   [[nodiscard]] PageRange next_slice(const Call& call) const;
   Verdict end_slice(Call& call);
   // Nothing while some page is in a call. Otherwise whether any is still mapped.
@@ -84,10 +87,11 @@ class Calls {
   // After a step that has run out of that. It is kNever until the next tells when that step ended.
   std::optional<Instant> resting_until_;
   std::optional<Commitment> commitment_;
-  std::optional<RepairWait> repair_wait_;  // Kept from one fork_look to the next.
+  std::optional<RepairWait> repair_wait_;  // Kept from one call of a fork to the next.
   Instant fork_waits_since_ = kNever;
   Instant looked_at_{};
   std::optional<Snapshot> snapshot_;
+  bool fork_was_granted_ = context_.channel.holds.forking;  // And has not ended.
 };
 
 }  // namespace farfence::host

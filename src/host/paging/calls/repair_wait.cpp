@@ -8,13 +8,48 @@ namespace farfence::host {
 
 using channel::Refusal;
 
+RepairWait::RepairWait(Replicas& replicas, Fleet& fleet, const Repair& repair, Claim claim, Instant now)
+    : map_(replicas.map),
+      grants_(replicas.grants),
+      fleet_(fleet),
+      repair_(repair),
+      hopeful_at_(now),
+      claim_(fleet.room, map_.run_room(), claim, 0, map_.wanted()) {}
+
 std::optional<Refusal> RepairWait::step(Instant now) {
+  if (room_) {
+    const std::optional<Refusal> verdict = room_->step(now);
+    if (!verdict) return std::nullopt;
+    room_.reset();
+    claim_.resize(0);
+    if (verdict != Refusal::none) return verdict;
+    renew_hope(now);
+  }
   standstill_.step(now);
   if (hasten_repair()) return Refusal::none;
   if (repair_.shortage() == Refusal::none) hopeful_at_ = now;
   const bool hopeless =
       now - hopeful_at_ > Commitment::kPatience || is_stranded(now) || standstill_.too_long();
   return hopeless ? std::optional(Refusal::replicas) : std::nullopt;
+}
+
+void RepairWait::avoid_crowded_donors(Instant now) {
+  if (!has_made_room_ && CloneRoom::is_crowded(map_, fleet_)) make_room(CloneRoom::Margin::none, now);
+}
+
+// Other processes may take the room that is made, but not for ever.
+bool RepairWait::on_refused_clones(Instant now) {
+  constexpr unsigned kMostRefusals = 8;
+  if (++refusals_ > kMostRefusals) return false;
+  const bool lost_its_room = refusals_ > 1 && claim_.leaves_room_for_repair();
+  make_room(lost_its_room ? CloneRoom::Margin::ample : CloneRoom::Margin::none, now);
+  return true;
+}
+
+void RepairWait::make_room(CloneRoom::Margin margin, Instant now) {
+  has_made_room_ = true;
+  claim_.resize(map_.count_committed());
+  room_.emplace(map_, grants_, fleet_, claim_, standstill_, margin, now);
 }
 
 // Puts a few extents at a time ahead of other repairs, and returns whether all are safe.

@@ -43,25 +43,24 @@ void Inheritance::fill(channel::Channel& channel) const {
 }
 
 Snapshot::Snapshot(Context& context, Loader& loader, const Outbox& outbox, Eviction& eviction,
-                   const Repair& repair, ChildRecord child, Claim claim, Standstill so_far, Instant now)
+                   RepairWait& repair_wait, ChildRecord child, Instant now)
     : context_(context),
       loader_(loader),
       outbox_(outbox),
       eviction_(eviction),
-      child_(std::move(child)),
-      claim_(context.fleet.room, context.run.room, claim, context.map.count_committed(),
-             context.map.wanted()),
-      repair_wait_(context.map, repair, so_far, now) {
+      repair_wait_(repair_wait),
+      child_(std::move(child)) {
   stage_ = ForkStage::repairing;
   child_.replicas->record.key = context.replicas.record.key;
   child_.replicas->record.needs |= context.replicas.record.needs & channel::kSyntheticNonces;
   child_.replicas->record.ticket = context.replicas.record.ticket;
   child_.replicas->record.extra_copies = context.replicas.record.extra_copies;
   child_.replicas->map.draw_on(context.run.room);
-  if (CloneRoom::is_crowded(context.map, context.fleet)) make_room(CloneRoom::Margin::none, now);
+  repair_wait.avoid_crowded_donors(now);
 }
 
 Snapshot::~Snapshot() {
+  repair_wait_.on_end_of_snapshot();
   stage_ = ForkStage::none;
   context_.table.stop_copying();
   if (child_.replicas) child_.replicas->release_all();
@@ -71,11 +70,6 @@ Snapshot::~Snapshot() {
 std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Budget& budget, Instant now) {
   child_.replicas->map.refresh();
   if (stage_ == ForkStage::repairing) {
-    if (room_) {
-      if (const auto verdict = room_->step(now); verdict != Refusal::none) return verdict;
-      room_.reset();
-      repair_wait_.renew_hope(now);
-    }
     if (const auto verdict = repair_wait_.step(now); verdict != Refusal::none) return verdict;
     claim_.resize(context_.map.count_committed());  // First writes have gone on until now.
     stage_ = ForkStage::copying;
@@ -162,6 +156,7 @@ std::optional<Refusal> Snapshot::clone(Outgoing& outgoing, Budget& budget, Insta
     if (!clones.whole(extent)) return on_clones_missing(now);
     clones.commit(extent);
   }
+  claim_.resize(count - clones.count_committed());  // The others count as the run's own now.
   return budget.ran_out() ? std::nullopt : std::optional(Refusal::none);
 }
 
@@ -191,20 +186,10 @@ std::optional<Refusal> Snapshot::await_clones(Instant now) {
   return standstill.too_long() ? std::optional(Refusal::replicas) : std::nullopt;
 }
 
-// Other processes may take the room that is made, but not for ever.
 std::optional<Refusal> Snapshot::on_clones_missing(Instant now) {
-  constexpr unsigned kMostRefusals = 8;
   start_again(now);
   if (context_.map.revision() != revision_at_cloning_) return std::nullopt;  // A donor failed, not refused.
-  if (++refusals_ > kMostRefusals) return Refusal::capacity;
-  const bool lost_its_room = refusals_ > 1 && claim_.leaves_room_for_repair();
-  make_room(lost_its_room ? CloneRoom::Margin::ample : CloneRoom::Margin::none, now);
-  return std::nullopt;
-}
-
-void Snapshot::make_room(CloneRoom::Margin margin, Instant now) {
-  room_.emplace(context_.map, context_.replicas.grants, context_.fleet, claim_, repair_wait_.standstill(),
-                margin, now);
+  return repair_wait_.on_refused_clones(now) ? std::nullopt : std::optional(Refusal::capacity);
 }
 
 void Snapshot::start_cloning() {

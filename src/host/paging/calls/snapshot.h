@@ -6,7 +6,6 @@
 #include "host/paging/evicting/eviction.h"
 #include "host/paging/fetching/loader.h"
 #include "host/replicas/budget.h"
-#include "host/replicas/clone_room.h"
 
 namespace farfence::host {
 
@@ -39,15 +38,14 @@ struct Inheritance {
 // inherits what is left in the outbox.
 class Snapshot {
  public:
-  Snapshot(Context& context, Loader& loader, const Outbox& outbox, Eviction& eviction, const Repair& repair,
-           ChildRecord child, Claim claim, Standstill so_far, Instant now);
+  Snapshot(Context& context, Loader& loader, const Outbox& outbox, Eviction& eviction,
+           RepairWait& repair_wait, ChildRecord child, Instant now);
   Snapshot(const Snapshot&) = delete;
   ~Snapshot();
 
   // Call after every event, and again within a millisecond or so, until it gives the verdict.
   std::optional<channel::Refusal> step(Outgoing& outgoing, Budget& budget, Instant now);
-  [[nodiscard]] const RepairWait& repair_wait() const { return repair_wait_; }
-  [[nodiscard]] bool awaits_repair() const { return stage_ == ForkStage::repairing && !room_; }
+  [[nodiscard]] bool awaits_repair() const { return stage_ == ForkStage::repairing; }
   void on_grant_reply(const wire::Header& header, wire::Reader reader);
   [[nodiscard]] uint64_t ticket() const { return child_.ticket; }
 
@@ -70,7 +68,6 @@ class Snapshot {
   void ask_for_clones(Extent extent, Ceiling ceiling);
   std::optional<channel::Refusal> await_clones(Instant now);
   std::optional<channel::Refusal> on_clones_missing(Instant now);
-  void make_room(CloneRoom::Margin margin, Instant now);
   void start_cloning();
   std::nullopt_t start_again(Instant now);
 
@@ -78,17 +75,15 @@ class Snapshot {
   Loader& loader_;
   const Outbox& outbox_;
   Eviction& eviction_;
+  RepairWait& repair_wait_;
   ChildRecord child_;
-  RoomClaim claim_;
+  RoomClaim& claim_ = repair_wait_.claim();
   ForkStage& stage_ = context_.fork;
-  RepairWait repair_wait_;
   Extent next_ = 0;  // Of the walk.
   Instant drain_until_{};
   Instant frozen_at_{};
   std::vector<UnwrittenPage> unwritten_;
   uint64_t revision_at_cloning_ = 0;
-  unsigned refusals_ = 0;
-  std::optional<CloneRoom> room_;  // Being made.
 };
 
 }  // namespace farfence::host

@@ -11,6 +11,17 @@ namespace {
 constexpr Duration kStalledAfter = 2ms;
 constexpr Duration kRedirectAfter = 5ms;  // A change of the map. By then nearly all pages have been stored.
 
+// A copy that release 0.6.0 left shared takes its room at the first write. If its donor has none, it moves.
+void move_away(Replicas& replicas, Extent extent, wire::CopyId copy, Instant now) {
+  ExtentMap& map = replicas.map;
+  if (map.settled(extent)) {
+    const Copies partners = all_but(map.copies(extent), copy);
+    if (replicas.grants.add_copy(extent, partners, wire::kFullCeiling, now) != channel::Refusal::none) return;
+    map.set_leaving(extent, copy);
+  }
+  map.note_waiter(extent, ExtentMap::Waiter::read);
+}
+
 }  // namespace
 
 Outbox::Outbox(Context& context)
@@ -221,6 +232,8 @@ void Outbox::on_reply(const wire::Header& header, wire::Reader reader) {
 
     if (item.status == wire::Status::no_such_copy) {
       context_.map.remove(extent, item.copy);
+    } else if (item.status == wire::Status::no_room) {
+      move_away(context_.replicas, extent, item.copy, slot.sent_at);
     } else if (item.status == wire::Status::ok) {
       slot.acknowledgements.at(context_.map.slot_of(extent, item.copy)) = {item.copy, header.stamp};
       // Of a page that was sent twice, either sending may have been answered.

@@ -23,6 +23,7 @@ constexpr Duration kStopAfter = 2s;
 constexpr Duration kPatienceWithPins = 50ms;
 // By then a thread that does need the page has stopped spinning, and faults in earnest.
 constexpr Duration kLifeOfGuess = 1ms;
+constexpr Duration kPatienceWithFork = 100ms;  // See Holds::fork_yields.
 
 }  // namespace
 
@@ -179,6 +180,11 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
   // The evictor itself writes to a page that a fork has shared, to make it movable. Calls wait for that.
   if (fault.protection && context_.table.state(page) == PageState::moving)
     return context_.space.unprotect({page, 1});
+  channel::Holds& holds = context_.channel.holds;
+  if ((fault.write || fault.protection) && holds.forking && holds.fork_yields) {
+    if (fault.kept_until(now) < kPatienceWithFork) return false;
+    holds.forking = false;
+  }
   if (leave_to_process(fault)) return true;  // Later, as a hold outlasts the `foreign` bit that it clears.
   if (context_.discarding.contains(page) || !context_.drops.versions_hold()) return false;
   if (is_dubious(fault) && !stale_faults_.came_back(page, context_.revision_of_use())) return true;
@@ -203,9 +209,10 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
   }
 }
 
-// A thread that has long waited may have left by a signal, so it is woken first.
+// A nudge may be a read's, so it takes no room. A thread that has long waited may have left by a signal, so
+// it is woken first.
 bool Faults::serve_without_room(const Fault& fault, Instant now) {
-  if (room_.await(fault.page, now) || fault.hinted || fault.nudged) return false;
+  if (fault.nudged || room_.await(fault, now)) return false;
   return !long_waits_.came_back(fault.page, /*revision=*/0) || room_.fail(fault, now);
 }
 
@@ -401,7 +408,7 @@ void Faults::judge_pins(Instant now) {
 }
 
 void Faults::consult_policy(const Fault& fault, Absence absence, Instant now) {
-  if (fault.write && absence != Absence::remote) room_.look_ahead_of(fault.page);
+  if (fault.write && !fault.nudged && absence != Absence::remote) room_.look_ahead_of(fault.page);
   ahead_.clear();
   context_.policy.on_absent(fault.page, absence, fault.write, now, ahead_);
   context_.review_scanning();

@@ -375,8 +375,8 @@ TEST_F(FreshRuns, AreCancelledOrWaitedForBeforeAFork) {
   Eviction eviction(context, outbox);
   const Repair repair(replicas.map, replicas.grants, fleet, *this);
   auto child = std::make_unique<Replicas>(Mapping::zeroed(sizeof(PartitionRecord)), Fd(), fleet);
-  Snapshot snapshot(context, loader, outbox, eviction, repair, {std::move(child), 1}, Claim::batch,
-                    Standstill(), now);
+  RepairWait repair_wait(replicas, fleet, repair, Claim::batch, now);
+  Snapshot snapshot(context, loader, outbox, eviction, repair_wait, {std::move(child), 1}, now);
   EXPECT_EQ(snapshot.step(bulk_lane.outgoing, context.budget, now), std::nullopt);
   EXPECT_EQ(context.table.count(PageState::loading), 0);
 

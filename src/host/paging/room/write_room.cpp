@@ -17,25 +17,31 @@ constexpr Duration kNeedLasts = 1s;
 
 }  // namespace
 
-bool WriteRoom::await(Page page, Instant now) {
-  const auto [entry, is_new] = needs_.try_emplace(extent_of(page));
+bool WriteRoom::await(const Fault& fault, Instant now) {
+  const auto [entry, is_new] = needs_.try_emplace(extent_of(fault.page));
   Need& need = entry->second;
   if (is_new || now - need.looked_at > kNeedLasts) {
     need = {.since = now};
     news_ = true;
-    look_ahead_of(page);
+    look_ahead_of(fault.page);
   }
   need.looked_at = now;
-  return !need.hopeless;
+  if (fault.hinted) return true;
+  Write& write = writes_[{fault.thread, fault.page}];
+  if (now - write.looked_at > kNeedLasts) write = {};
+  write.since = std::min(write.since, now);
+  write.looked_at = now;
+  return !need.hopeless || need.asked_at < write.since + kLeastWait;
 }
 
 bool WriteRoom::fail(const Fault& fault, Instant now) {
   if (signalled_) return false;
-  Need& need = needs_.at(extent_of(fault.page));
-  need.hopeless = false;  // The program may free something, so the next failure needs another refusal.
-  need.ask_at = now + kSparingFor / 2;
+  const Need& need = needs_.at(extent_of(fault.page));
+  given_up_[extent_of(fault.page)] |= need.in_outage;
+  Write& write = writes_.at({fault.thread, fault.page});
+  write.since = kNever;
   const std::string reason = "cannot write to more memory: " + need.cause;
-  if (fault.page == failed_.page && fault.thread == failed_.thread && need.since < failed_at_) {
+  if (std::exchange(write.signalled, true)) {
     context_.kill_notice.give(reason, now);  // It blocks or ignores the signal, or is in a system call.
     return true;
   }
@@ -47,8 +53,11 @@ bool WriteRoom::fail(const Fault& fault, Instant now) {
   notice.untold = signalled_ = news_ = true;
   context_.surroundings.ring_evictor();
   failed_ = fault;
-  failed_at_ = now;
   return true;
+}
+
+void WriteRoom::forget(Extent first, Extent end) {
+  if (first < end) given_up_.erase(given_up_.lower_bound(first), given_up_.lower_bound(end));
 }
 
 void WriteRoom::look_ahead_of(Page page) {
@@ -80,6 +89,7 @@ Instant WriteRoom::step(Instant now) {
   std::erase_if(needs_, [&](const auto& entry) {
     return now - entry.second.looked_at > kNeedLasts || !lacks_room(entry.first);
   });
+  std::erase_if(writes_, [&](const auto& entry) { return now - entry.second.looked_at > kNeedLasts; });
   if (signalled_ && !context_.channel.refused_write.untold) {
     signalled_ = false;
     context_.space.wake({failed_.page, 1});
@@ -93,6 +103,7 @@ void WriteRoom::begin(Instant now) {
   if (busy()) return;
   choose(now);
   if (!busy()) return;
+  asked_at_ = now;
   charge_.expect(asked_.size());
   if (const Result<> allowed = charge_.check_limits(); !allowed)
     return end(Refusal::limit, allowed.error(), now);
@@ -127,6 +138,7 @@ std::optional<Refusal> WriteRoom::ask(Instant now) {
 void WriteRoom::end(Refusal verdict, const std::string& cause, Instant now) {
   commitment_.reset();
   for (const Extent extent : asked_) {
+    if (verdict == Refusal::none) given_up_.erase(extent);
     if (verdict != Refusal::none || !context_.channel.on_touch.test(extent)) {
       release(extent);
     } else if (!needs_.contains(extent)) {
@@ -136,13 +148,14 @@ void WriteRoom::end(Refusal verdict, const std::string& cause, Instant now) {
     }
   }
   std::erase_if(needs_, [&](const auto& entry) { return !lacks_room(entry.first); });
+  std::erase_if(writes_, [&](const auto& entry) { return !lacks_room(extent_of(entry.first.second)); });
   if (verdict != Refusal::none) {
     sparing_until_ = now + kSparingFor;
     const auto entry = asked_.size() == 1 ? needs_.find(asked_.front()) : needs_.end();
     if (entry != needs_.end() && !give_back_unused()) {
       entry->second.refusal = verdict;
       entry->second.cause = cause;
-      note_refusal(entry->second, now);
+      note_refusal(entry->first, entry->second, now);
     }
   }
   asked_.clear();
@@ -151,24 +164,26 @@ void WriteRoom::end(Refusal verdict, const std::string& cause, Instant now) {
   charge_.expect(0);
 }
 
-void WriteRoom::note_refusal(Need& need, Instant now) {
-  need.ask_at = now + kRestAfterRefusal;
-  if (need.refusal == Refusal::replicas) {
-    need.hopeless = now - need.since >= kPatienceWithOutage;
-    return;
-  }
+void WriteRoom::note_refusal(Extent extent, Need& need, Instant now) {
   Fleet& fleet = context_.fleet;
-  if (need.refusal == Refusal::capacity)
+  need.asked_at = asked_at_;
+  need.ask_at = now + kRestAfterRefusal;
+  need.in_outage = need.refusal == Refusal::replicas;
+  if (need.refusal == Refusal::capacity) {
     std::ignore =
         fleet.balancer.spread_room(fleet.room.ceiling_if_even(charge_.claim()), context_.map.wanted());
-  if (need.refusal == Refusal::capacity && fleet.room.is_short_by_an_outage() &&
-      now - need.since < kPatienceWithOutage - kPatience) {
-    need.refused_since = kNever;
-    need.hopeless = false;
-    return;
+    need.in_outage = fleet.room.is_short_by_an_outage();
   }
-  need.refused_since = std::min(need.refused_since, now);
-  need.hopeless = now - need.refused_since >= kPatience;
+  if (const auto earlier = given_up_.find(extent);
+      earlier != given_up_.end() && (earlier->second || !need.in_outage)) {
+    need.hopeless = true;
+  } else if (need.refusal == Refusal::replicas) {
+    need.hopeless = now - need.since >= kPatienceWithOutage;
+  } else {
+    const bool awaits_return = need.in_outage && now - need.since < kPatienceWithOutage - kPatience;
+    need.refused_since = awaits_return ? kNever : std::min(need.refused_since, now);
+    need.hopeless = need.refused_since <= now - kPatience;
+  }
 }
 
 bool WriteRoom::give_back_unused() {

@@ -16,11 +16,13 @@ class WriteRoom {
   // How long a write waits while it is refused room, and if a donor's return might help.
   static constexpr Duration kPatience = 5s;
   static constexpr Duration kPatienceWithOutage = 60s;
+  // A write fails only on a request that is made so long after it. What was freed before it is then free.
+  static constexpr Duration kLeastWait = 400ms;
 
   WriteRoom(Context& context, Charge& charge) : context_(context), charge_(charge) {}
 
   // For a write that lacks room, and again at each look. False once it has waited long enough.
-  [[nodiscard]] bool await(Page page, Instant now);
+  [[nodiscard]] bool await(const Fault& fault, Instant now);
   // Raises SIGBUS for such a write. False if it has to wait for its turn.
   [[nodiscard]] bool fail(const Fault& fault, Instant now);
   // For a write to a page that held nothing.
@@ -29,6 +31,8 @@ class WriteRoom {
   void keep_all() { granted_ahead_.clear(); }
   // Of the room that was granted ahead of writes. Returns whether there was any.
   bool give_back_unused();
+  // These extents have been released.
+  void forget(Extent first, Extent end);
 
   // Whether `begin` has something new to ask for.
   bool take_news() { return std::exchange(news_, false); }
@@ -47,30 +51,40 @@ class WriteRoom {
     Instant looked_at;
     Instant ask_at{};
     Instant refused_since = kNever;  // Other than for an outage.
-    channel::Refusal refusal{};      // The latest.
+    // The rest is of the latest refusal.
+    Instant asked_at{};
+    channel::Refusal refusal{};
     std::string cause;
+    bool in_outage = false;
     bool hopeless = false;
+  };
+  struct Write {
+    Instant since = kNever;  // A signal ends its wait.
+    Instant looked_at{};
+    bool signalled = false;
   };
 
   [[nodiscard]] bool lacks_room(Extent extent) const;
   void choose(Instant now);
   std::optional<channel::Refusal> ask(Instant now);
   void end(channel::Refusal verdict, const std::string& cause, Instant now);
-  void note_refusal(Need& need, Instant now);
+  void note_refusal(Extent extent, Need& need, Instant now);
   void release(Extent extent);
 
   Context& context_;
   Charge& charge_;
   std::map<Extent, Need> needs_;
+  std::map<std::pair<int, Page>, Write> writes_;  // By thread.
+  std::map<Extent, bool> given_up_;   // A write has failed there, and whether it had waited out an outage.
   absl::btree_set<Extent> ahead_;     // To be asked for.
   std::deque<Extent> granted_ahead_;  // Lately.
   std::vector<Extent> asked_;
+  Instant asked_at_{};
   std::optional<Commitment> commitment_;
   Extent looked_ahead_of_ = kArenaExtents;
   Instant sparing_until_{};  // After a refusal, extents are asked for singly, and none ahead.
   Fault failed_;             // The last write that did.
-  Instant failed_at_{};
-  bool signalled_ = false;  // Its thread has yet to be woken.
+  bool signalled_ = false;   // Its thread has yet to be woken.
   bool news_ = false;
   uint64_t verdicts_ = 0;
 };
