@@ -14,11 +14,11 @@ class RescueTest : public DonorTest {
  protected:
   using DonorTest::DonorTest;
 
-  // Gives a donor copy 1, with these versions at the first offsets.
-  void hold(uint32_t node, std::vector<Version> versions, uint64_t ticket = kExtent) {
-    ask(node, Kind::grant, 1, wire::Grant{ticket, wire::kFullCeiling}, wire::GrantItem{.copy = 1});
+  // Gives a donor a copy, with these versions at the first offsets.
+  void hold(uint32_t node, std::vector<Version> versions, uint64_t ticket = kExtent, CopyId copy = 1) {
+    ask(node, Kind::grant, 1, wire::Grant{ticket, wire::kFullCeiling}, wire::GrantItem{.copy = copy});
     for (size_t offset = 0; offset < versions.size(); ++offset) {
-      if (versions[offset] != 0) write(node, 1, offset, versions[offset]);
+      if (versions[offset] != 0) write(node, copy, offset, versions[offset]);
     }
   }
 
@@ -47,6 +47,18 @@ class RescueTest : public DonorTest {
       wire::GrantItem item{.copy = copy};
       store.grant({1}, {kTicket, wire::kFullCeiling}, {&item, 1});
     }
+  }
+
+  // That is the host whose copies fill donors up. Returns what the last donor tells it is wanted.
+  wire::Wanted hear_neighbour_for(Duration duration, const wire::Heartbeat& beat) {
+    const CallerId absent = std::exchange(caller, {1});
+    wire::DonorInfo info;
+    for (const Instant end = now + duration; now < end; run_for(2s)) {
+      for (uint32_t node = 0; node < nodes.size(); ++node)
+        info = body_of<wire::DonorInfo>(ask(node, Kind::heartbeat, 0, beat));
+    }
+    caller = absent;
+    return info.others_wanted;
   }
 
   void beat_for(Duration duration, uint64_t unsafe_extents, uint64_t repaired = 0,
@@ -127,20 +139,68 @@ TEST_F(RescueTest, AHostIsLeftToItselfOnlyAtAPaceThatEndsWithinTenMinutes) {
   EXPECT_EQ(count_holders(0, 9), 2);
 }
 
-TEST_F(RescueTest, YieldsItsRoomToHostsUnlessItIsTheLastCopy) {
+TEST_F(RescueTest, YieldsItsRoomToHostsSecondCopiesUnlessItIsTheLastCopy) {
   hold(0, {9});
   for (const uint32_t node : {1, 2}) fill_up(node, 2);
   run_for(20s);
   const uint32_t first = rescues().at(0).first;
   fill_up(first, 0);
-  run_for(20s);
+  hear_neighbour_for(20s, {.unsafe_extents = 0, .extents = 39, .missing_thirds = 1});
+  ASSERT_EQ(rescues().at(0).first, first);
+  hear_neighbour_for(20s, {.unsafe_extents = 1, .extents = 39});
   ASSERT_EQ(rescues().size(), 1);
   EXPECT_EQ(rescues()[0].first, 3 - first);
 
   nodes[0]->dead = true;
   fill_up(3 - first, 0);
-  run_for(60s);
+  hear_neighbour_for(60s, {.unsafe_extents = 1, .extents = 39});
   EXPECT_EQ(read(3 - first, rescues().at(0).second, 0).version, 9);
+}
+
+TEST_F(RescueTest, TheLastRoomGoesToASecondCopyBeforeAThird) {
+  for (const uint32_t node : {0, 1}) hold(node, {9}, kExtentOfThree);
+  hold(0, {8}, 2 * kExtent, 2);
+  fill_up(1, 0);
+  fill_up(2, 2);
+  while (rescues().empty()) run_for(10ms);
+  run_for(10ms);
+  EXPECT_EQ(count_holders(0, 8), 2);
+}
+
+TEST_F(RescueTest, AThirdCopyGivesItsRoomUpToASecond) {
+  for (const uint32_t node : {0, 1}) hold(node, {9}, kExtentOfThree);
+  fill_up(1, 0);
+  fill_up(2, 2);
+  run_for(20s);
+  ASSERT_EQ(count_holders(0, 9), 3);
+  hold(0, {8}, 2 * kExtent, 2);
+  run_for(20s);
+  EXPECT_EQ(count_holders(0, 8), 2);
+  EXPECT_EQ(count_holders(0, 9), 2);
+}
+
+TEST_F(RescueTest, HostsAreAskedForTheRoomThatARescueLacks) {
+  hold(0, {9});
+  for (const uint32_t node : {1, 2}) fill_up(node, 0);
+  EXPECT_EQ(hear_neighbour_for(20s, {})[wire::Need::second], 2);  // It must leave one slot free.
+  nodes[0]->dead = true;
+  EXPECT_EQ(hear_neighbour_for(10s, {}), wire::Wanted());
+}
+
+TEST_F(RescueTest, ADrainingDonorTakesOneOnlyIfNoOtherCan) {
+  hold(0, {9});
+  nodes[1]->store->set_draining(true);
+  run_for(20s);
+  ASSERT_EQ(rescues().at(0).first, 2);
+  nodes[2]->dead = true;
+  run_for(20s);
+  EXPECT_EQ(read(1, rescues().at(0).second, 0).version, 9);
+}
+
+TEST_F(WideRescueTest, TheCopiesOfARunningHostMayDiffer) {
+  for (const uint32_t node : {0, 1, 2}) hold(node, {node == 2 ? 4U : 5U}, kExtentOfThree);
+  beat_for(60s, 0, 0, 1);
+  EXPECT_TRUE(rescues().empty());
 }
 
 TEST_F(RescueTest, EmptyPlacesAreFilledWithoutARescue) {

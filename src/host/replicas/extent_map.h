@@ -45,6 +45,8 @@ using CopyOfExtent = std::pair<Extent, wire::CopyId>;
 using DonorSet = std::array<DonorIndex, kMaxCopies>;
 
 struct ExtentTotals {
+  bool operator==(const ExtentTotals&) const = default;
+
   uint64_t committed = 0;
   uint64_t single_copy = 0;    // Committed, and not safe.
   uint64_t sourceless = 0;     // Those of them with no complete copy up. Any absent donor may have a stray.
@@ -97,6 +99,10 @@ class ExtentMap {
   [[nodiscard]] uint64_t count_committed() const { return totals_.committed; }
   [[nodiscard]] bool written(Extent extent) const { return record_.extents[extent].written; }
   [[nodiscard]] ExtentTotals totals() const;
+  // Works out afresh what this map adds to the fleet's sums. Nothing if its own totals have gone astray.
+  [[nodiscard]] std::optional<ExtentSums> recount() const;
+  // Whether some committed extent has a copy on no donor at all, not even on one that is away.
+  [[nodiscard]] bool has_homeless_extent() const;
   void open(Extent extent);
   void commit(Extent extent);
   void close(Extent extent);  // Its versions must be zero, or all be set again before it is used.
@@ -137,6 +143,10 @@ class ExtentMap {
   // their domains. They must be complete. False if that has to wait until they have been checked and read
   // back.
   bool keep_only(Extent extent, const Copies& kept);
+  // Likewise, for one copy of three.
+  bool give_up_third(Extent extent, wire::CopyId id, const Copies& kept) {
+    return give_up_once_proven(extent, {*find(extent, id)}, kept);
+  }
 
   // A clone is `unchecked` if its original is.
   void add(Extent extent, CopyRef copy, bool unchecked = false);
@@ -224,6 +234,7 @@ class ExtentMap {
   [[nodiscard]] Exposure exposure_of(Extent extent) const;
   [[nodiscard]] DonorSet donors_of(Extent extent) const;
   [[nodiscard]] DonorSet holders_of(Extent extent) const;
+  static void add_to(ExtentTotals& totals, const Exposure& exposure, int sign);
   void count(const Exposure& exposure, int sign);
   void count_room(int64_t extents);
   [[nodiscard]] bool may_have_lost_pages(Extent extent, const DonorView& was, const DonorView& is) const;
@@ -234,6 +245,7 @@ class ExtentMap {
   void enter(Extent extent, const Copy& copy);
   CopyRef vacate(Extent extent, wire::CopyId id);
   void give_up(Extent extent, CopyRef copy, const Copies& kept);
+  bool give_up_once_proven(Extent extent, const Copies& rest, const Copies& kept);
   bool give_up_stranded(Extent extent);
   void set_forgery(Extent extent, size_t slot, Forgery forgery);
   void rely_on_all(Extent extent);
