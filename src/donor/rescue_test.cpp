@@ -197,12 +197,6 @@ TEST_F(RescueTest, ADrainingDonorTakesOneOnlyIfNoOtherCan) {
   EXPECT_EQ(read(1, rescues().at(0).second, 0).version, 9);
 }
 
-TEST_F(WideRescueTest, TheCopiesOfARunningHostMayDiffer) {
-  for (const uint32_t node : {0, 1, 2}) hold(node, {node == 2 ? 4U : 5U}, kExtentOfThree);
-  beat_for(60s, 0, 0, 1);
-  EXPECT_TRUE(rescues().empty());
-}
-
 TEST_F(RescueTest, EmptyPlacesAreFilledWithoutARescue) {
   hold(0, {1, 2, 0});
   hold(1, {0, 2, 3});

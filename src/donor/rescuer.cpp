@@ -182,9 +182,7 @@ bool Rescuer::is_dispensable(const Holding& rescue, std::span<const Holder> othe
 
 void Rescuer::plan_offers(const Holding& own, std::span<const Holder> others, HostState host, Instant now) {
   Domains equal{domain_};
-  Domains hosts_own{domain_};
   for (const Holder& other : others) {
-    if (!wire::is_rescue(other.holding.copy)) hosts_own.insert(other.domain);
     if (other.holding.digest == own.digest) equal.insert(other.domain);
   }
   const bool enough = equal.size() >= wire::copies_wanted(own.ticket);
@@ -195,11 +193,9 @@ void Rescuer::plan_offers(const Holding& own, std::span<const Holder> others, Ho
     if (wanted && other.holding.digest != own.digest) partners.insert(other.address);
   }
   // The copies of a host that runs differ whenever it writes.
-  const bool runs = host == HostState::keeps_two;
-  const bool is_third = runs || equal.size() >= kLeastCopies;
-  const bool has_places = enough || (runs && hosts_own.size() >= wire::copies_wanted(own.ticket));
+  const bool is_third = host == HostState::keeps_two || equal.size() >= kLeastCopies;
   const std::optional<Address> taker =
-      has_places ? std::nullopt : seek_taker(own, others, std::move(equal), is_third, now);
+      enough ? std::nullopt : seek_taker(own, others, std::move(equal), is_third, now);
   if (taker) partners.insert(*taker);
   for (const Address to : partners) offers_.push_back({own, to, to == taker, is_third});
 }
