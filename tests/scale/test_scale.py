@@ -68,9 +68,9 @@ def test_the_modelled_repair_of_one_large_group_keeps_to_the_sizing_rule():
 
 
 def test_a_modelled_repair_that_needs_moves_keeps_to_the_sizing_rule():
-    outcome = model("kill", hosts=2, donors=6, racks=3, earlier_deaths=1, stored="8G", link="25Gbit",
-                    writing_scans=0, reading_scans=0)
-    assert outcome["finished"] and outcome["copied_bytes"] > 1.05 * outcome["last_donor_bytes"]
+    outcome = model("kill", hosts=2, donors=9, racks=3, earlier_deaths=1, stored="8G", link="25Gbit",
+                    processes=24, writing_scans=0, reading_scans=0)
+    assert outcome["finished"] and outcome["copied_bytes"] > 1.1 * outcome["last_donor_bytes"]
     assert outcome["seconds"] <= 3 + 2 * outcome["last_donor_bytes"] * 8 / (0.3 * 25e9 * 2)
 
 

@@ -284,11 +284,15 @@ void Promises::check_room(const Process& process, Extent extent) const {
 
 // New room for three copies needs three domains.
 bool Promises::may_lack_room(const Process& process) const {
+  if (damaged.count() > 1 && process.map != nullptr && process.map->has_homeless_extent()) return true;
+  DonorSet living;
+  for (const DonorNode& donor : donors_) living[donor.plan().id] = donor.store() != nullptr;
   uint32_t taken = 0;
   for (const DonorNode& donor : donors_)
     taken += donor.store() != nullptr ? donor.store()->committed_extents() : 0;
   return process.run->commit == channel::Commit::touch &&
-         (room_is_scarce || process.record->copies() > kLeastCopies || taken > kLargestCapacity / 2);
+         (room_is_scarce || process.record->copies() > std::max(domains_of(living), kLeastCopies) ||
+          taken > kLargestCapacity / 2);
 }
 
 // ---- A process reads its own latest write.

@@ -213,24 +213,29 @@ class Scenario {
     };
     if (stage_.commits_on_touch && mischief_.dead_donor() != nullptr && !wait_until(recovered))
       stage_.schedule.run_for(host::WriteRoom::kPatienceWithOutage);
-    if (!wait_until(recovered) && add_room_if_overfull()) wait_until(recovered);
+    if (!wait_until(recovered) && end_homeless_programs()) wait_until(recovered);
     require(recovered(), "repair: no recovery after the faults:{}", describe());
     world_.promises.check_everything();
   }
 
-  // Once a dead donor is forgotten, the rest may hold more than they would admit. By design, an extent that
-  // has lost every copy then waits for room, which the operator adds.
-  bool add_room_if_overfull() {
+  // Once a dead donor is forgotten, the rest may hold more than they would admit. An extent that has lost
+  // every copy then gets no new place, and writes fail. No program may hang, and those that have such memory
+  // end.
+  bool end_homeless_programs() {
     const auto is_overfull = [](const HostNode& host) {
       return host.daemon()->fleet.room.is_overcommitted();
     };
     if (!some_page_is_lost() || mischief_.dead_donor() == nullptr ||
         std::ranges::none_of(world_.hosts, is_overfull))
       return false;
-    stage_.note("all", "donors grow, since the fleet is overfull");
-    for (const DonorNode& donor : world_.donors) {
-      if (donor.store() != nullptr) FARFENCE_CHECK(donor.store()->resize(kLargestCapacity));
-    }
+    stage_.schedule.run_for(host::WriteRoom::kPatienceWithOutage);
+    world_.for_each_process([&](Process& process) {
+      if (!process.map->has_homeless_extent()) return;
+      require(process.has_exited || process.program->idle(), "progress: an access to lost memory waits:{}",
+              describe());
+      stage_.note(process.name, "ends, since its lost memory gets no place");
+      process.has_exited = true;
+    });
     return true;
   }
 

@@ -57,7 +57,8 @@ void CloneRoom::enter(Stage stage, Instant now) {
 }
 
 std::optional<Refusal> CloneRoom::step(Instant now) {
-  if (std::erase_if(moving_, [&](Extent extent) { return map_.settled(extent); }) != 0) progress_at_ = now;
+  const auto is_done = [&](Extent extent) { return map_.settled(extent) || !map_.committed(extent); };
+  if (std::erase_if(moving_, is_done) != 0) progress_at_ = now;
   if (stage_ == Stage::moving) {
     if (now - progress_at_ >= Commitment::kPatience)
       return Refusal::none;  // A failure has overtaken the plan.
@@ -150,6 +151,7 @@ void CloneRoom::start_moves() {
   for (; !planned_.empty() && moving_.size() < kMovesAtOnce; planned_.pop_front()) {
     const auto [extent, from, to] = planned_.front();
     if (std::ranges::count(moving_, extent) != 0) return;
+    if (!map_.committed(extent)) continue;
     const Copies copies = map_.copies(extent);
     const auto leaving = std::ranges::find(copies, from, &Copy::donor);
     if (map_.settled(extent) && leaving != copies.end() &&

@@ -11,7 +11,6 @@ from fleets import assert_repaired, await_memory, holds_within, lose, mib_of
 from local_cluster import MiB, wait_until
 
 
-@pytest.mark.known_bug("fork-of-three-copies-is-refused-its-room", shows="told to child: ENOMEM")
 def test_a_run_of_three_copies_forks_within_its_room_after_a_death(make_rig):
     rig = make_rig(donor_mib=256)
     service = Actor(rig, "service", "fill 16", "helper", copies=3, reserve_room="80M")

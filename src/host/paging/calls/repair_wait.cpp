@@ -17,6 +17,21 @@ RepairWait::RepairWait(Replicas& replicas, Fleet& fleet, const Repair& repair, C
       claim_(fleet.room, map_.run_room(), claim, 0, map_.wanted()) {}
 
 std::optional<Refusal> RepairWait::step(Instant now) {
+  const std::optional<Refusal> verdict = await_copies_and_room(now);
+  const bool is_in_vain = verdict.value_or(repair_.shortage()) != Refusal::none;
+  return is_in_vain && do_without_thirds(now) ? std::nullopt : verdict;
+}
+
+bool RepairWait::do_without_thirds(Instant now) {
+  if (!needs_thirds_ || room_) return false;
+  claim_.resize(map_.count_committed());
+  needs_thirds_ = !claim_.is_covered();
+  claim_.resize(0);
+  if (!needs_thirds_) renew_hope(now);
+  return !needs_thirds_;
+}
+
+std::optional<Refusal> RepairWait::await_copies_and_room(Instant now) {
   if (room_) {
     const std::optional<Refusal> verdict = room_->step(now);
     if (!verdict) return std::nullopt;
@@ -56,7 +71,7 @@ void RepairWait::make_room(CloneRoom::Margin margin, Instant now) {
 bool RepairWait::hasten_repair() {
   constexpr size_t kHastenedAtOnce = 16;
   const auto safe = [&](Extent extent) {
-    return map_.whole(extent) || !map_.open_extents().contains(extent);
+    return has_enough(map_, extent) || !map_.open_extents().contains(extent);
   };
   const auto hastened = [&] {
     return std::ranges::subrange(unsafe_.begin(),
@@ -81,7 +96,7 @@ bool RepairWait::was_repaired(Extent extent) const {
   const auto is_new = [&](const Copy& copy) {
     return copy.complete && std::ranges::count(were_complete_, copy.id()) == 0;
   };
-  return map_.whole(extent) && std::ranges::any_of(map_.copies(extent), is_new);
+  return has_enough(map_, extent) && std::ranges::any_of(map_.copies(extent), is_new);
 }
 
 // Whether repair has long found no donor that can reach an extent's source.

@@ -15,12 +15,20 @@ namespace farfence::host {
 // A fork's wait until every extent has two complete copies. It cannot be done without: a child that got
 // only the copies that are up would not survive the loss of one donor while another is merely away.
 // It also makes room for the clones. It lasts from call to call, so the process need hold no lock meanwhile.
+// Within its run's reserved room, a fork does without third copies if it must, as an allocation does.
 class RepairWait {
  public:
   RepairWait(Replicas& replicas, Fleet& fleet, const Repair& repair, Claim claim, Instant now);
 
   // Call again within a few milliseconds, until it gives the verdict.
   std::optional<channel::Refusal> step(Instant now);
+  // Of copies, in the parent's map or the child's.
+  [[nodiscard]] bool has_enough(const ExtentMap& map, Extent extent) const {
+    return needs_thirds_ ? map.whole(extent) : map.safe(extent);
+  }
+  [[nodiscard]] bool has_enough(const ExtentTotals& totals) const {
+    return totals.single_copy == 0 && (totals.missing_third == 0 || !needs_thirds_);
+  }
   void renew_hope(Instant now) { hopeful_at_ = now; }
   // For the rest of the fork to carry on with, so that its waits have one bound.
   Standstill& standstill() { return standstill_; }
@@ -35,6 +43,9 @@ class RepairWait {
   [[nodiscard]] bool on_refused_clones(Instant now);
 
  private:
+  std::optional<channel::Refusal> await_copies_and_room(Instant now);
+  // Whether there is now less to wait for.
+  bool do_without_thirds(Instant now);
   void make_room(CloneRoom::Margin margin, Instant now);
   [[nodiscard]] bool hasten_repair();
   [[nodiscard]] bool was_repaired(Extent extent) const;
@@ -51,6 +62,7 @@ class RepairWait {
   Standstill standstill_;
   RoomClaim claim_;
   std::optional<CloneRoom> room_;  // Being made.
+  bool needs_thirds_ = map_.wanted() > kLeastCopies;
   bool has_made_room_ = false;
   unsigned refusals_ = 0;
 };

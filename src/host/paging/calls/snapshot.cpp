@@ -92,9 +92,7 @@ std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Budget& budget, Instan
     stage_ = ForkStage::freezing;
   }
   if (!context_.surroundings.has_one_visitor() || context_.table.in_calls() != 0) return std::nullopt;
-  if (const ExtentTotals clones = child_.replicas->map.totals();
-      clones.single_copy + clones.missing_third != 0)
-    return on_clones_missing(now);
+  if (!repair_wait_.has_enough(child_.replicas->map.totals())) return on_clones_missing(now);
   stage_ = ForkStage::frozen;
   frozen_at_ = now;
   return Refusal::none;
@@ -109,7 +107,8 @@ ExtentTotals Snapshot::clone_totals() {
 bool Snapshot::clones_are_safe() {
   ExtentMap& clones = child_.replicas->map;
   clones.refresh();
-  return std::ranges::all_of(clones.open_extents(), [&](Extent extent) { return clones.whole(extent); });
+  return std::ranges::all_of(clones.open_extents(),
+                             [&](Extent extent) { return repair_wait_.has_enough(clones, extent); });
 }
 
 bool Snapshot::clones_hold_up_a_drain() {
@@ -152,8 +151,8 @@ std::optional<Refusal> Snapshot::clone(Outgoing& outgoing, Budget& budget, Insta
   if (count != 0 && clones.totals().committed == 0 && !claim_.leaves_room_for_repair())
     return on_clones_missing(now);
   for (const Extent extent : walk_on(budget, 1)) {
-    if (!context_.map.whole(extent)) return start_again(now);
-    if (!clones.whole(extent)) return on_clones_missing(now);
+    if (!repair_wait_.has_enough(context_.map, extent)) return start_again(now);
+    if (!repair_wait_.has_enough(clones, extent)) return on_clones_missing(now);
     clones.commit(extent);
   }
   claim_.resize(count - clones.count_committed());  // The others count as the run's own now.
@@ -166,7 +165,15 @@ bool Snapshot::ask_for_clones(Budget& budget) {
   const std::vector<Extent> extents = walk_on(budget, 1);
   for (const Extent extent : extents) ask_for_clones(extent, ceiling);
   context_.map.refresh();
-  return std::ranges::all_of(extents, [&](Extent extent) { return context_.map.whole(extent); });
+  return std::ranges::all_of(extents, [&](Extent extent) {
+    const Copies originals = context_.map.copies(extent);
+    const auto is_good = [&](const Copy& clone) {
+      const auto* original = std::ranges::find(originals, clone.donor(), &Copy::donor);
+      return original != originals.end() && original->complete;
+    };
+    return repair_wait_.has_enough(context_.map, extent) &&
+           std::ranges::all_of(child_.replicas->map.copies(extent), is_good);
+  });
 }
 
 void Snapshot::ask_for_clones(Extent extent, Ceiling ceiling) {

@@ -191,6 +191,9 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
   if ((fault.write || fault.protection) && !context_.committed(page) &&
       (context_.in_use(page) || context_.table.state(page) != PageState::absent))
     return serve_without_room(fault, now);
+  if ((fault.write || fault.protection) && context_.committed(page) && writes_must_wait() &&
+      context_.map.has_homeless_extent() && serve_without_room(fault, now))
+    return true;
   switch (const PageState state = context_.table.state(page)) {
     case PageState::absent:
       return serve_absent(fault, now);
@@ -212,7 +215,9 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
 // A nudge may be a read's, so it takes no room. A thread that has long waited may have left by a signal, so
 // it is woken first.
 bool Faults::serve_without_room(const Fault& fault, Instant now) {
-  if (fault.nudged || room_.await(fault, now)) return false;
+  if (fault.nudged) return false;
+  if (context_.committed(fault.page) ? fault.hinted || room_.await_home(fault, now) : room_.await(fault, now))
+    return false;
   return !long_waits_.came_back(fault.page, /*revision=*/0) || room_.fail(fault, now);
 }
 

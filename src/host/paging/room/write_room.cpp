@@ -26,18 +26,40 @@ bool WriteRoom::await(const Fault& fault, Instant now) {
     look_ahead_of(fault.page);
   }
   need.looked_at = now;
-  if (fault.hinted) return true;
+  return fault.hinted || need.asked_at < look_at(fault, now).since + kLeastWait || !need.hopeless;
+}
+
+bool WriteRoom::await_home(const Fault& fault, Instant now) {
+  if (now - std::exchange(home_.looked_at, now) > kNeedLasts) {
+    home_ = {.since = now,
+             .looked_at = now,
+             .refusal = Refusal::replicas,
+             .cause = "some of its memory has lost every copy, and no donor can take that"};
+  }
+  if (!home_.hopeless && now - home_.since >= kPatienceWithOutage) {
+    const ExtentMap& map = context_.map;
+    home_.since = now;
+    home_.hopeless = std::ranges::any_of(map.open_extents(), [&](Extent extent) {
+      return map.waited_for(extent, ExtentMap::Waiter::write) && map.copies(extent).empty();
+    });
+  }
+  return now < look_at(fault, now).since + kLeastWait || !home_.hopeless;
+}
+
+WriteRoom::Write& WriteRoom::look_at(const Fault& fault, Instant now) {
   Write& write = writes_[{fault.thread, fault.page}];
   if (now - write.looked_at > kNeedLasts) write = {};
   write.since = std::min(write.since, now);
   write.looked_at = now;
-  return !need.hopeless || need.asked_at < write.since + kLeastWait;
+  return write;
 }
 
 bool WriteRoom::fail(const Fault& fault, Instant now) {
   if (signalled_) return false;
-  const Need& need = needs_.at(extent_of(fault.page));
-  given_up_[extent_of(fault.page)] |= need.in_outage;
+  const Extent extent = extent_of(fault.page);
+  const bool has_room = context_.map.committed(extent);
+  const Need& need = has_room ? home_ : needs_.at(extent);
+  if (!has_room) given_up_[extent] |= need.in_outage;
   Write& write = writes_.at({fault.thread, fault.page});
   write.since = kNever;
   const std::string reason = "cannot write to more memory: " + need.cause;

@@ -23,7 +23,10 @@ class WriteRoom {
 
   // For a write that lacks room, and again at each look. False once it has waited long enough.
   [[nodiscard]] bool await(const Fault& fault, Instant now);
-  // Raises SIGBUS for such a write. False if it has to wait for its turn.
+  // The same for one that lacks a frame, while some extent has lost every copy and has been given no new
+  // place.
+  [[nodiscard]] bool await_home(const Fault& fault, Instant now);
+  // Raises SIGBUS for either. False if it has to wait for its turn.
   [[nodiscard]] bool fail(const Fault& fault, Instant now);
   // For a write to a page that held nothing.
   void look_ahead_of(Page page);
@@ -65,6 +68,7 @@ class WriteRoom {
   };
 
   [[nodiscard]] bool lacks_room(Extent extent) const;
+  Write& look_at(const Fault& fault, Instant now);
   void choose(Instant now);
   std::optional<channel::Refusal> ask(Instant now);
   void end(channel::Refusal verdict, const std::string& cause, Instant now);
@@ -74,6 +78,7 @@ class WriteRoom {
   Context& context_;
   Charge& charge_;
   std::map<Extent, Need> needs_;
+  Need home_;
   std::map<std::pair<int, Page>, Write> writes_;  // By thread.
   std::map<Extent, bool> given_up_;   // A write has failed there, and whether it had waited out an outage.
   absl::btree_set<Extent> ahead_;     // To be asked for.
