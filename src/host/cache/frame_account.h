@@ -6,6 +6,9 @@
 
 namespace farfence::host {
 
+// It reads each count once, so it cannot wrap around when another thread changes one.
+constexpr uint64_t minus_or_zero(uint64_t a, uint64_t b) { return a > b ? a - b : 0; }
+
 // What a partition tells the controller. Counts named "total" only rise.
 struct FrameUsage {
   uint64_t held = 0;  // Mapped, loading, or waiting for acknowledgements.

@@ -51,10 +51,7 @@ struct Context : PartitionParts {
         table(replicas, channel),
         sealer(replicas.record.key, replicas.record.sealing()) {}
 
-  [[nodiscard]] uint64_t free_frames() const {
-    const uint64_t allowance = frames.allowance();
-    return allowance > table.held() ? allowance - table.held() : 0;
-  }
+  [[nodiscard]] uint64_t free_frames() const { return minus_or_zero(frames.allowance(), table.held()); }
   [[nodiscard]] uint64_t allowance_but_for(uint64_t spare) const {
     return std::max(frames.allowance(), spare) - spare;
   }

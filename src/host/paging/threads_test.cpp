@@ -178,7 +178,9 @@ class ManyThreads : public TestHost {
         const uint64_t value = unmap(page);
         if (action == channel::Action::move)
           std::memcpy(channel_.outbox[ordered->slot].data(), &value, sizeof value);
-        if (action != channel::Action::discard) ordered++->outcome = channel::Outcome::gone;
+        if (action == channel::Action::discard) continue;
+        ordered++->outcome = channel::Outcome::gone;
+        evicted_.fetch_add(1, std::memory_order_relaxed);
       }
     }
     order.done = issued;
@@ -258,6 +260,7 @@ class ManyThreads : public TestHost {
   std::vector<ModelPage> pages_{kPages};
   std::atomic<Page> last_touched_ = 0;
   std::atomic<bool> faults_wanted_ = false;
+  std::atomic<uint64_t> evicted_ = 0;
   std::function<void()> in_poison_;
   Partition partition_{parts_, {}, false, now_};
 };
@@ -271,6 +274,30 @@ TEST_F(ManyThreads, OfAServiceReadTheirLatestWrites) {
 TEST_F(ManyThreads, OfABatchRunReadTheirLatestWrites) {
   run_all();
   EXPECT_GT(partition_.report().pages_read, 0);
+}
+
+// Its quota is full, so only the floor keeps its pages, while faults change the counts of those.
+TEST_F(ManyThreads, LoseNoPageOfAReservation) {
+  constexpr uint64_t kReserved = kPages - 32;
+  static_assert(eviction_floor(kReserved) == kPages);
+  constexpr PageRange kComingAndGoing{0, 16};
+  ASSERT_TRUE(
+      run_->change({.reserve_bytes = kReserved * kPageBytes, .limit_bytes = kReserved * kPageBytes}, now_));
+  terms_.latency_class = true;
+  const std::jthread evictor([this](const std::stop_token& stop) {
+    for (Worker worker(*this, 1); !stop.stop_requested(); std::this_thread::yield()) {
+      partition_.maintain(worker.lane, now());
+      worker.take_replies();
+      for (channel::Order& order : channel_.orders) carry_out(order);
+    }
+  });
+  Worker program(*this, 0);
+  for (Page page = 0; page < kPages; ++page) touch(program, page, false);
+  for (const Instant end = now() + 500ms; now() < end;) {
+    discard(program, kComingAndGoing);
+    for (Page page = 0; page < kComingAndGoing.end(); ++page) touch(program, page, false);
+  }
+  EXPECT_EQ(evicted_, 0);
 }
 
 TEST_F(ManyThreads, HavePlainFaultsServedWhileTheLockIsHeld) {

@@ -18,8 +18,6 @@ namespace farfence::host {
 // Every process gets this much at once, and keeps it: enough for any one instruction or system call.
 inline constexpr uint64_t kWorkingMinimum = 64;
 
-constexpr uint64_t minus_or_zero(uint64_t a, uint64_t b) { return a > b ? a - b : 0; }
-
 constexpr uint64_t frames_in(uint64_t bytes) {
   return bytes / kPageBytes + (bytes % kPageBytes != 0 ? 1 : 0);
 }

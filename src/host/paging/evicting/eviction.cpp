@@ -152,8 +152,8 @@ uint64_t Eviction::frames_to_keep_free() const {
 // How many pages may be chosen, at most.
 uint64_t Eviction::spare_pages() const {
   const PageTable& table = context_.table;
-  return std::min(table.mapped() - std::min(table.mapped(), eviction_floor(context_.frames.reserved())),
-                  table.queued() - std::min(table.queued(), kWorkingPages));
+  return std::min(minus_or_zero(table.mapped(), eviction_floor(context_.frames.reserved())),
+                  minus_or_zero(table.queued(), kWorkingPages));
 }
 
 // Frames to free, beyond those that are on their way out.
