@@ -63,8 +63,8 @@ def _free(address: int, size: int) -> None:
 
 
 def attach(*, name: str | None = None, reserve_bytes: int = 0, limit_bytes: int = 0, commit_limit_bytes: int = 0,
-           run_class: Literal["latency", "batch"] | None = None, copies: Literal[2, 3] = 2, reserve_room_bytes: int = 0,
-           socket_path: str | os.PathLike[str] | None = None) -> None:
+           run_class: Literal["latency", "batch"] | None = None, copies: Literal[2, 3] | None = None,
+           reserve_room_bytes: int = 0, socket_path: str | os.PathLike[str] | None = None) -> None:
     """Joins the host daemon. Needed only to choose options, and only before the first array.
 
     A process has one attachment. The options are ignored if it has one already, and under a `farfence run` that makes
@@ -72,12 +72,12 @@ def attach(*, name: str | None = None, reserve_bytes: int = 0, limit_bytes: int 
     """
     if run_class not in _CLASSES:
         raise ValueError(f"run_class is 'latency' or 'batch', not {run_class!r}")
-    if copies not in (2, 3):
+    if copies not in (None, 2, 3):
         raise ValueError(f"copies is 2 or 3, not {copies!r}")
     options = _library.Options(
         None if socket_path is None else os.fsencode(socket_path), None if name is None else os.fsencode(name),
         _size("reserve_bytes", reserve_bytes), _size("limit_bytes", limit_bytes),
-        _size("commit_limit_bytes", commit_limit_bytes), _CLASSES[run_class], copies,
+        _size("commit_limit_bytes", commit_limit_bytes), _CLASSES[run_class], copies or 0,
         _size("reserve_room_bytes", reserve_room_bytes))
     if _library.load().farfence_attach_sized(options, ctypes.sizeof(options)) != 0:
         raise Error(_library.load().farfence_attach_failure().decode(errors="replace"))

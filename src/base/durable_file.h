@@ -14,10 +14,7 @@ namespace farfence {
 inline Result<> save_durably(const std::filesystem::path& path, std::string_view text) {
   const std::string draft = path.string() + ".new";
   std::error_code ignored;  // The next step gives the cause.
-  namespace fs = std::filesystem;
-  if (fs::create_directories(path.parent_path(), ignored))
-    fs::permissions(path.parent_path(), fs::perms::group_write | fs::perms::others_write,
-                    fs::perm_options::remove, ignored);
+  std::filesystem::create_directories(path.parent_path(), ignored);
   const Fd directory(open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   unlink(draft.c_str());
   const Fd file(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));

@@ -60,7 +60,10 @@ def test_forgetting_a_dead_donor_clears_the_warning(cluster):
     holder = Holder(cluster)
     assert "is running" in cluster.cli("forget", "donor0", "--force", check=False).stderr
     cluster.kill("donor0")
+    memory = cluster.dir / "run"
+    assert list(memory.glob("*donor0.store*"))
     cluster.cli("forget", "donor0")
+    assert list(memory.glob("*donor0.store*")) == []
     assert "2 donor(s)" in cluster.cli("up").stdout
     status = cluster.wait_for(lambda status: status["health"] == "ok")
     assert [donor["name"] for donor in status["donors"]] == ["donor1", "donor2"]

@@ -14,9 +14,17 @@ from local_cluster import BUILD, FARFENCE, ROOT, execute
 def python(cluster):
     def run(source, prefix=()):
         env = {**cluster.env(), "PYTHONPATH": ROOT / "python", "FARFENCE_LIBRARY": BUILD / "lib/libfarfence.so"}
-        execute([*prefix, sys.executable, "-c", "import farfence, numpy, pytest\n" + textwrap.dedent(source)], env=env)
+        script = "import farfence, numpy, pytest\n" + textwrap.dedent(source)
+        return execute([*prefix, sys.executable, "-c", script], env=env).stderr
 
     return run
+
+
+def test_arrays_ask_for_no_options_of_their_own(python):
+    assert python("""
+        farfence.attach(copies=3)
+        farfence.zeros(1)
+    """) == ""
 
 
 def test_memory_lasts_as_long_as_any_view(python):

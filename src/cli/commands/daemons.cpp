@@ -1,4 +1,5 @@
 // host, donor and keygen: what a fleet's machines run.
+#include <sys/stat.h>
 #include <systemd/sd-daemon.h>
 #include <unistd.h>
 
@@ -43,6 +44,8 @@ Result<int> be_daemon(const Invocation& call) {
   // Neither the end of its terminal nor of its log's reader is a reason to stop serving.
   std::signal(SIGHUP, SIG_IGN);
   std::signal(SIGPIPE, SIG_IGN);
+  umask(022);  // Other users pass through its directories, and must not change them. Secrets set their own
+               // modes.
 
   const Settings& settings = call.settings;
   const bool only_checking = settings.flag("check-config");

@@ -9,6 +9,7 @@
 #include "cli/commands/commands.h"
 #include "crypto/key_agreement.h"
 #include "crypto/key_file.h"
+#include "donor/store/store_file.h"
 #include "members/members.h"
 #include "net/address.h"
 
@@ -304,7 +305,9 @@ Result<> Fleet::retire(const Node& node) {
   if (local == nullptr || cluster->runtime_dir != local_->runtime_dir) return {};  // It has been taken down.
   if (cluster->pid_of(*local)) return fail("{} was started again meanwhile, and keeps its store", node.name);
   local->forgotten = true;
-  std::filesystem::remove(cluster->runtime_path(*local, ".store"));
+  const std::filesystem::path store = cluster->runtime_path(*local, ".store");
+  std::filesystem::remove(store);
+  std::filesystem::remove(donor::second_name_of(store));
   return cluster->save();
 }
 

@@ -80,7 +80,7 @@ size_t length_in_use(const Fd& file) {
   return layout::bytes_for(end);
 }
 
-Result<Fd> find_store(const std::filesystem::path& path, Strangers strangers) {
+Result<Fd> find_any_store(const std::filesystem::path& path, Strangers strangers) {
   FARFENCE_TRY(require_tmpfs(directory_of(path)));
   const Fd found(::open(path.c_str(), O_PATH | O_CLOEXEC | O_NOFOLLOW));
   if (!found && errno != ENOENT) return fail_errno("cannot reach {}", path.string());
@@ -96,6 +96,13 @@ Result<Fd> find_store(const std::filesystem::path& path, Strangers strangers) {
     return fail("{} is not a donor's store, and is left as it is; choose another path, or remove the file",
                 path.string());
   }
+  return file;
+}
+
+Result<Fd> find_store(const std::filesystem::path& path, Strangers strangers) {
+  auto file = find_any_store(path, strangers);
+  if (!file || !*file) return file;
+  const struct stat status = stat_of(*file);
   // A change of its owner or mode would not shut out somebody who has it open.
   if (status.st_uid != geteuid() || (status.st_mode & (S_IWGRP | S_IWOTH)) != 0) {
     return fail(

@@ -33,8 +33,10 @@ size_t length_in_use(const Fd& file);
 // What becomes of something that another user has put at a store's path.
 enum class Strangers { refused, moved_aside };
 
-// The store at `path`, or no descriptor if one would be made there. It must be on tmpfs, be this user's
-// alone, and be no other kind of file. Changes nothing.
+// The store at `path`, or no descriptor if one would be made there. It must be on tmpfs, and be no other kind
+// of file. Changes nothing.
+Result<Fd> find_any_store(const std::filesystem::path& path, Strangers strangers);
+// One that is to be served must also be this user's alone.
 Result<Fd> find_store(const std::filesystem::path& path, Strangers strangers);
 // Creates it if it is missing, and locks it against other donors.
 Result<Fd> open_locked(const std::filesystem::path& path, Strangers strangers = Strangers::refused);

@@ -206,11 +206,11 @@ size_t TmpfsMedium::next_step() {
       {free_memory_within(options_.bounds).bytes / kMostTakers, free_bytes_beside(file_), kLargestStep});
 }
 
-// A trial that fails has filled the cgroup for a moment, so it is seldom repeated.
+// A trial that fails has filled the cgroup for a moment, which can get something killed. So it is the last.
 bool TmpfsMedium::meets_hidden_limit(size_t bytes) const {
-  if (!options_.has_hidden_cgroups) return false;
-  if (clock_now() >= next_trial_.load() && cgroups_refuse(bytes)) next_trial_ = clock_now() + 1min;
-  return clock_now() < next_trial_.load();
+  if (options_.has_hidden_cgroups && !has_met_hidden_limit_ && cgroups_refuse(bytes))
+    has_met_hidden_limit_ = true;
+  return has_met_hidden_limit_;
 }
 
 bool TmpfsMedium::grow_to(size_t length) {
@@ -321,7 +321,7 @@ bool TmpfsMedium::offer_core() {
 Result<> TmpfsMedium::check_path_is_free(uint64_t identity) const {
   std::error_code reported_below;
   std::filesystem::create_directories(path_.parent_path(), reported_below);
-  const auto occupant = find_store(path_, Strangers::moved_aside);
+  const auto occupant = find_any_store(path_, Strangers::moved_aside);
   FARFENCE_TRY(occupant);
   if (!*occupant) return {};
   if (flock(occupant->get(), LOCK_EX | LOCK_NB) != 0) return fail("another donor is using it");

@@ -96,7 +96,7 @@ class TmpfsMedium : public Medium {
   Mapping addresses_;
   std::byte* const start_;  // In those, aligned to a huge page.
   size_t mapped_ = 0;
-  mutable std::atomic<Instant> next_trial_{};
+  mutable std::atomic<bool> has_met_hidden_limit_ = false;
   size_t missing_bytes_ = 0;  // At the last look for holes.
   std::atomic<uint64_t> holes_found_ = 0;
   std::atomic<size_t> small_bytes_ = 0;

@@ -88,14 +88,17 @@ Result<std::optional<FoundState>> StateDir::look_into(const fs::path& state_dir)
   uint64_t format = 0;
   FoundState found;
   Custody custody;
+  channel::Release release;
   if (!host || pread(host.get(), &format, sizeof format, offsetof(HostRecord, format)) < 0 ||
       pread(host.get(), &found.boot, sizeof found.boot, offsetof(HostRecord, boot)) < 0 ||
       pread(host.get(), &found.kernel_boot, sizeof(Name), offsetof(HostRecord, kernel_boot)) < 0 ||
       pread(host.get(), &found.socket, sizeof found.socket, offsetof(HostRecord, socket)) < 0 ||
+      pread(host.get(), &release, sizeof release, offsetof(HostRecord, release)) < 0 ||
       pread(host.get(), &custody, sizeof custody, offsetof(HostRecord, custody)) < 0) {
     return fail_errno("cannot read the state in {}", state_dir.string());
   }
   if (format == 0) return std::nullopt;
+  if (release.view() == "0.6.0") found.socket = {};  // It keeps the one that a later release has recorded.
   if (format != kStateFormat) {
     return fail(
         "{} has state format {}, but this daemon reads format {}; start the earlier daemon, or end its "

@@ -3,6 +3,7 @@
 import json
 import re
 import signal
+import sys
 import time
 from pathlib import Path
 
@@ -92,6 +93,17 @@ def test_it_finds_the_limit_of_a_container_whose_cgroup_has_a_backslash(escaped_
     container = [*inside(escaped_cgroup), "unshare", "--mount", "sh", "-c", mounts, escaped_cgroup.path, tmp_path,
                  hierarchy]
     assert not starts(make_rig(donors=2, donor_mib=16), "donor0", container, size="256M")
+
+
+@pytest.mark.known_bug("trial-for-a-hidden-limit-kills", shows="the kernel killed", depends_on_timing=True)
+def test_its_trial_for_a_hidden_limit_gets_nobody_killed(make_cgroup, make_rig):
+    cgroup, rig = make_cgroup(150), make_rig(donors=2, donor_mib=16)
+    neighbour = "import mmap\nwhile True: mmap.mmap(-1, 6 << 20, mmap.MAP_PRIVATE | mmap.MAP_POPULATE).close()"
+    rig.spawn([sys.executable, "-c", neighbour], preexec_fn=cgroup.enter)
+    hidden = ["unshare", "--mount", "sh", "-c", 'umount --lazy /sys/fs/cgroup && exec "$0" "$@"']
+    for _ in range(4):
+        starts(rig, "donor0", [*inside(cgroup), *hidden], size="256M")
+        assert cgroup.kills() == 0, "the kernel killed a process"
 
 
 @pytest.mark.guest("6.12")

@@ -11,7 +11,7 @@ import time
 
 import pytest
 
-from local_cluster import execute, wait_until
+from local_cluster import execute, farfence, wait_until
 from runs import ask, next_line, restart_host, shell, start_host, tell
 from users import NOBODY
 
@@ -117,6 +117,14 @@ def test_a_donor_makes_no_such_folder_whatever_its_umask(rig):
     assert stat.S_IMODE(folder.stat().st_mode) == 0o755
 
 
+@pytest.mark.parametrize("umask", ["0", "027"])
+def test_users_can_reach_the_socket_but_not_replace_it_whatever_the_umask(rig, umask):
+    folder = rig.memory / "run/farfence"
+    rig.wrap("host0", ["sh", "-c", f'umask {umask}; exec "$0" "$@"'])
+    restart_host(rig, socket=folder / "host.sock")
+    assert [stat.S_IMODE(made.stat().st_mode) for made in (folder, folder.parent)] == [0o755, 0o755]
+
+
 @pytest.mark.parametrize("programs_wait", [True, False])
 def test_a_user_who_takes_the_operators_port_stops_no_paging(rig, programs_wait):
     if programs_wait:
@@ -209,6 +217,15 @@ def test_a_state_can_be_moved_back_after_a_start_that_failed(rig):
     move(elsewhere, state)
     assert start_host(rig, state_dir=state) is None, rig.logs()["host0"].splitlines()[-1]
     rig.verify()
+
+
+def test_the_recorded_socket_does_not_count_after_a_release_that_records_none(rig):
+    shell(rig, "waiting")
+    rig.kill("host0")
+    release = farfence("--version").stdout.split()[1].encode()
+    with open(rig.memory / "host0.state/host", "r+b") as record:
+        os.pwrite(record.fileno(), b"0.6.0".ljust(len(release), b"\0"), record.read().index(release))
+    assert start_host(rig, socket=rig.memory / "other.sock") is None
 
 
 def test_the_socket_changes_only_once_its_programs_have_ended(rig):

@@ -127,6 +127,7 @@ def test_every_store_loses_its_name_in_use_and_is_whole_as_soon_as_it_has_it_aga
     for donor, backup in backups.items():
         path, of_backup = pair.store(donor), backup.stat()
         own = path.stat()
+        backup.chmod(0o664)  # As some umasks leave it.
         backup.replace(path) if replaced else path.unlink()
         wait_until(lambda: path.exists() and not os.path.samestat(path.stat(), of_backup), what="the store's return")
         assert os.path.samestat(path.stat(), own), "the pages had to move, and a kill would have lost some"

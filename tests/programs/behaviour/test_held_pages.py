@@ -55,6 +55,30 @@ def test_in_a_server_that_is_handed_the_device_of_an_earlier_mount(cluster, tmp_
     assert (result.returncode, result.stdout, result.stderr) == (0, "", "")
 
 
+# Leaves every eighth of its first 128 pages in a pipe, writes other memory, and prints how many of the 128 are mapped.
+SCATTERER = """
+import ctypes, mmap, os
+libc = ctypes.CDLL(None)
+size, pages = 24 << 20, 128
+block = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+start = ctypes.addressof(ctypes.c_char.from_buffer(block))
+ctypes.memset(start, 1, pages << 12)
+reader, writer = os.pipe()
+for page in range(0, pages, 8):
+    assert libc.vmsplice(writer, (ctypes.c_size_t * 2)(start + (page << 12), 4096), 1, 0) == 4096
+ctypes.memset(start + (pages << 12), 1, size - (pages << 12))
+mapped = (ctypes.c_ubyte * pages)()
+assert libc.mincore(ctypes.c_void_p(start), pages << 12, mapped) == 0
+print(sum(mapped))
+"""
+
+
+@pytest.mark.known_bug("scattered-held-pages-keep-their-neighbours", shows="pages stayed", depends_on_timing=True)
+def test_scattered_in_a_pipe_they_keep_no_others(cluster):
+    stayed = int(cluster.run([sys.executable, "-c", SCATTERER], limit="2M").stdout)
+    assert stayed <= 32, f"{stayed} pages stayed for 16"
+
+
 # Again and again, it changes pages that are in a pipe just as they are due to leave, and reads them before the pipe.
 SENDER = """
 import ctypes, mmap, os, random, signal, threading, time
