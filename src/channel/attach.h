@@ -1,7 +1,7 @@
 // How a process joins its host daemon, over a SOCK_SEQPACKET Unix socket that is closed afterwards.
 //
 //   open_run   Hello -> Answer.  Comes once the reservation is in hand. The run lasts while the caller's
-//              process, or any process attached to it, lives.
+//              process, or any that is attached or tied to it, lives. See tie.h.
 //   attach     Hello -> Answer + [/dev/userfaultfd, channel, doorbell]
 //              The process makes its userfaultfd (USERFAULTFD_IOC_NEW), and leaves UFFDIO_API to the daemon.
 //   adopt      Hello -> Answer + [/dev/userfaultfd, channel, doorbell, a userfaultfd for each stripe]

@@ -104,11 +104,18 @@ Result<> gather(const CLI::App& parser, const Command& command, Invocation& invo
       FARFENCE_TRY(invocation.given.add(option, text, spelling(option)));
     }
   }
-  const auto file = configured(command, invocation.given);
+  const Settings flags = invocation.given;
+  const auto file = configured(command, flags);
   FARFENCE_TRY(file);
+  const auto complete = [command, flags](const Settings& written) {
+    Settings settings = flags;
+    settings.fill_from(written);
+    settings.fill_defaults(command.options);
+    return settings;
+  };
   invocation.given.fill_from(*file);
-  invocation.settings = invocation.given;
-  invocation.settings.fill_defaults(command.options);
+  invocation.settings = complete(*file);
+  invocation.settings.read_again = [=] { return configured(command, flags).map(complete); };
   return {};
 }
 

@@ -94,6 +94,7 @@ add_library(farfence_host STATIC
   daemon/processes/ended_counts.cpp
   daemon/processes/later_features.cpp
   daemon/processes/memory_cgroups.cpp
+  daemon/processes/namesakes.cpp
   daemon/processes/owners.cpp
   daemon/processes/without_evictor.cpp
   daemon/processes/processes.cpp
@@ -113,6 +114,7 @@ add_library(farfence_host STATIC
   state/living_programs.cpp
   state/remains.cpp
   state/run_file.cpp
+  state/run_ties.cpp
   state/state_dir.cpp
   state/succession.cpp)
 target_link_libraries(farfence_host PUBLIC farfence_pager farfence_members farfence_net absl::strings)

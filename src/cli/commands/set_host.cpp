@@ -60,10 +60,13 @@ Result<int> set_host(const Invocation& call) {
   FARFENCE_TRY(found);
   const Node& host = **found;
   if (!host.status) return fail("{} is down: {}", host.name, host.status.error());
-  FARFENCE_TRY(fleet->ask(host, {{"command", "set-host"},
-                                 {"cache", settings.has("cache") ? settings.texts("cache").back() : ""},
-                                 {"reserve", settings.texts("reserve")},
-                                 {"unreserve", settings.texts("unreserve")}}));
+  const auto answer =
+      fleet->ask(host, {{"command", "set-host"},
+                        {"cache", settings.has("cache") ? settings.texts("cache").back() : ""},
+                        {"reserve", settings.texts("reserve")},
+                        {"unreserve", settings.texts("unreserve")}});
+  FARFENCE_TRY(answer);
+  for (const Json& remark : answer->value("remarks", Json::array())) complain(remark.get<std::string>());
   return watch(*fleet, host, settings);
 }
 

@@ -65,13 +65,16 @@ Result<host::CacheOptions> checked_cache(const Settings& settings) {
   return cache;
 }
 
-Result<host::Revision> revise(const Settings& configured, const host::CacheChange& change) {
-  auto live = LiveChanges::read(configured);
-  FARFENCE_TRY(live);
-  FARFENCE_TRY(live->add(change));
-  const auto cache = live->settings().and_then(checked_cache);
+// One at a time, from the call until the revision is saved or dropped.
+Result<host::Revision> revise(const std::shared_ptr<LiveChanges>& in_force, const Settings& configured,
+                              const host::CacheChange& change) {
+  const auto written = configured.read_again();
+  if (!written) return fail("the host could not start again with its settings: {}", written.error());
+  LiveChanges revised = *in_force;
+  FARFENCE_TRY(revised.add(change, *written));
+  const auto cache = revised.settings().and_then(checked_cache);
   FARFENCE_TRY(cache);
-  return host::Revision{*cache, std::bind_front(&LiveChanges::save, *live)};
+  return host::Revision{*cache, [=]() mutable { return revised.save().map([&] { *in_force = revised; }); }};
 }
 
 Result<> prepare_cache(const Settings& settings, host::HostOptions& options) {
@@ -87,9 +90,10 @@ Result<> prepare_cache(const Settings& settings, host::HostOptions& options) {
     complain(fmt::format("`farfence set-host` has overridden some settings: see {}", live->path().string()));
   const auto cache = live->settings().and_then(checked_cache);
   FARFENCE_TRY(cache);
-  if (!settings.flag("check-config")) std::ignore = live->save().map_error(complain);
+  const auto in_force = std::make_shared<LiveChanges>(*live);
   options.cache = *cache;
-  options.revise = std::bind_front(revise, settings);
+  options.revise = std::bind_front(revise, in_force, settings);
+  options.drop_outdated_changes = [in_force] { std::ignore = in_force->save().map_error(complain); };
   return {};
 }
 
@@ -146,7 +150,7 @@ Result<> prepare_start(const Settings& settings, host::HostOptions& options) {
   FARFENCE_TRY(host::StateDir::check_socket(places));
   FARFENCE_TRY(host::check_for_later_features(options.state_dir));
   // A start goes on in spite of this, since programs wait for it.
-  return host::check_room_for_recorded_runs(options.state_dir, options.cache);
+  return host::check_room_for_recorded_runs({options.state_dir, options.socket_path}, options.cache);
 }
 
 Result<> prepare_start(const Settings& settings, donor::DonorOptions& options) {

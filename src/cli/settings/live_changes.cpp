@@ -20,6 +20,12 @@ std::map<std::string, std::string> reservations_in(const Settings& settings) {
   return by_key;
 }
 
+std::map<std::string, std::string> texts_in(const Settings& settings) {
+  auto texts = reservations_in(settings);
+  texts["cache"] = settings.texts("cache").back();
+  return texts;
+}
+
 Result<> add_to(Settings& settings, std::string_view name, const std::string& text,
                 const std::string& origin) {
   return settings.add(*find_option(host_options(), name), text, origin);
@@ -30,9 +36,7 @@ Result<> add_to(Settings& settings, std::string_view name, const std::string& te
 LiveChanges::LiveChanges(const Settings& configured)
     : configured_(configured),
       path_(std::filesystem::path(configured.get("identity-dir")) / "changes.json"),
-      texts_(reservations_in(configured)) {
-  texts_["cache"] = configured.texts("cache").back();
-}
+      texts_(texts_in(configured)) {}
 
 Result<LiveChanges> LiveChanges::read(const Settings& configured) {
   LiveChanges live(configured);
@@ -44,12 +48,19 @@ Result<LiveChanges> LiveChanges::read(const Settings& configured) {
                 error.what());
   }
   live.changes_ = live.saved_;
-  std::erase_if(live.changes_,
-                [&](const auto& change) { return change.second.first != live.texts_[change.first]; });
+  std::erase_if(live.changes_, [&](const auto& change) {
+    const auto& [from, to] = change.second;
+    return from != live.texts_[change.first] || from == to;
+  });
   return live;
 }
 
-Result<> LiveChanges::add(const host::CacheChange& change) {
+Result<> LiveChanges::add(const host::CacheChange& change, const Settings& written) {
+  Texts latest = texts_in(written);
+  const auto set = [&](const std::string& key, const std::string& text) {
+    changes_[key] = {latest[key], text};
+    if (text == texts_[key] && text == latest[key]) changes_.erase(key);
+  };
   if (!change.cache.empty()) set("cache", change.cache);
   for (const std::string& run : change.unreserve) {
     const std::string key = key_of(run);
@@ -66,11 +77,6 @@ Result<> LiveChanges::add(const host::CacheChange& change) {
 
 void LiveChanges::clear() { changes_.clear(); }
 
-void LiveChanges::set(const std::string& key, const std::string& text) {
-  changes_[key] = {texts_[key], text};
-  if (text == texts_[key]) changes_.erase(key);
-}
-
 Result<Settings> LiveChanges::settings() const {
   Settings settings = configured_;
   if (changes_.empty()) return settings;
@@ -84,8 +90,10 @@ Result<Settings> LiveChanges::settings() const {
   return settings;
 }
 
-Result<> LiveChanges::save() const {
-  return changes_ == saved_ ? Result<>() : save_durably(path_, admin::to_text(changes_, 1) + "\n");
+Result<> LiveChanges::save() {
+  if (changes_ != saved_) FARFENCE_TRY(save_durably(path_, admin::to_text(changes_, 1) + "\n"));
+  saved_ = changes_;
+  return {};
 }
 
 }  // namespace farfence::cli

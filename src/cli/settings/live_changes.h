@@ -8,16 +8,18 @@
 namespace farfence::cli {
 
 // What `farfence set-host` has changed, kept in the host's identity-dir. Each change overrides `cache` or one
-// entry of `reservations`, until the host starts with another value for that in its own settings.
+// entry of `reservations`, until the host starts with another value for that than its settings had at the
+// change.
 class LiveChanges {
  public:
   static Result<LiveChanges> read(const Settings& configured);
 
-  Result<> add(const host::CacheChange& change);
+  // `written` is what the settings say by now.
+  Result<> add(const host::CacheChange& change, const Settings& written);
   void clear();
   [[nodiscard]] Result<Settings> settings() const;
   // Writes only if there is a difference.
-  [[nodiscard]] Result<> save() const;
+  Result<> save();
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] bool empty() const { return changes_.empty(); }
 
@@ -27,11 +29,10 @@ class LiveChanges {
   using Changes = std::map<std::string, std::pair<std::string, std::string>>;  // From, and to.
 
   explicit LiveChanges(const Settings& configured);
-  void set(const std::string& key, const std::string& text);
 
   Settings configured_;
   std::filesystem::path path_;
-  Texts texts_;
+  Texts texts_;  // At the daemon's start.
   Changes saved_;
   Changes changes_;
 };

@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -107,6 +108,9 @@ class Settings {
   [[nodiscard]] std::vector<std::string> texts(std::string_view name) const;
   // An error that points at where the option was set.
   [[nodiscard]] tl::unexpected<std::string> blame(std::string_view name, const std::string& cause) const;
+
+  // What the same command line would give now, when the configuration file may have been edited.
+  std::function<Result<Settings>()> read_again;
 
  private:
   struct Entry {

@@ -12,6 +12,7 @@
 #include "client/preload/code_layout.h"
 #include "client/preload/environment.h"
 #include "client/preload/executable.h"
+#include "client/preload/run_tie.h"
 #include "client/traps/call_filter.h"
 
 namespace farfence::client {
@@ -158,6 +159,7 @@ long refuse(const Message& reason) {
 }
 
 long exec_in_run(long number, Arguments arguments, size_t list_at, bool preloaded) {
+  const TieForExec tie(*own_invitation);
   uint64_t& list = arguments[list_at];
   const Environment environment(reinterpret_cast<const char* const*>(list));
   if (environment.invited && lists_library(environment.preloads, own_library) == preloaded) {

@@ -19,6 +19,7 @@
 #include "client/preload/identity_calls.h"
 #include "client/preload/nudges.h"
 #include "client/preload/placement.h"
+#include "client/preload/run_tie.h"
 #include "client/preload/served_calls.h"
 #include "client/preload/small_process.h"
 #include "client/preload/zeroed_purges.h"
@@ -193,6 +194,7 @@ void make_heap_far(Attachment& attachment) {
   const auto early_pages = static_cast<uint32_t>(pages_for(early_memory.break_bytes()));
   attachment.arena.place_around(early_memory.arena_address(), {ProgramBreak::kFirstPage, early_pages});
   attach_patiently(attachment);
+  untie_from_run();
   divide_arena(attachment);
   attachment.calls.place_new_mappings_far();
   heap_is_far = true;
@@ -278,6 +280,7 @@ std::string_view find_variable(char** environment, std::string_view name) {
     give_up("the preload library works only under `farfence run`: FARFENCE_RUN is missing or damaged");
 
   runs_invitation = *invitation;
+  tie_to_run(runs_invitation);
   prepare_for_exec(runs_invitation, run_entry, path_of_object(&kTopPadBytes));
   own_attachment = &make_attachment();
   own_attachment->host.notices.enable();

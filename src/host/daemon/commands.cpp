@@ -396,10 +396,11 @@ Json Commands::at_risk(const std::set<std::string>& named) const {
 
 Json Commands::set_host(const Json& request) const {
   const CacheChange change{request.at("cache"), request.at("reserve"), request.at("unreserve")};
-  const Result<> changed = admission_.change_cache(cache_, [&] { return options_.revise(change); });
+  const auto changed = admission_.change_cache(cache_, [&] { return options_.revise(change); });
   if (!changed) return admin::error(changed.error());
   spdlog::info("an operator has changed the cache: {}", admin::to_text(request));
-  return Json::object();
+  for (const std::string& remark : *changed) spdlog::warn("{}", remark);
+  return {{"remarks", *changed}};
 }
 
 Json Commands::set(Run& run, const Json& request) const {

@@ -136,7 +136,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                              .wake = [&] { fleet_bell.ring(); }});
   LinkScheduler link(0);
   if (options.cache.fence) caller.gauge().report_to([&](double rate) { link.set_rate(rate); });
-  Runs runs(cache, options.state_dir,
+  Runs runs(cache, {options.state_dir, options.socket_path},
             {options.process_commit_limit_bytes, options.user_commit_limit_bytes, options.commit},
             options.cache.standing, state.host().losses);
   runs.keep_room_on_donors(fleet.reservations);
@@ -190,6 +190,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
     cgroups.take_in({pid, cache_of(run)});
   }));
 
+  options.drop_outdated_changes();
   WaitWatch waits(processes, socket->get());
   StallWatch stalls(processes, (*threads)->pools(), fleet, caller);
   require((*operators_port)
@@ -214,11 +215,13 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   const auto door = Door::open(std::move(*socket), {admission, processes, cgroups, waits, runs.refusals()});
   require(door);
   runs.finish_restoring();
+  runs.update_records();
 
   spdlog::info("host listens on {} with {} of cache; took over {} processes", address,
                format_size(options.cache.bytes), processes.list().size());
   on_ready(address);
   processes.tend([&] {
+    for (const std::string& remark : admission.restore_own_terms()) spdlog::warn("{}", remark);
     signalfd_siginfo signal{};
     while (read(stop, &signal, sizeof signal) < 0) continue;
     if (signal.ssi_signo == SIGUSR1) outlast_programs(runs);

@@ -1,5 +1,6 @@
 #include "host/fleet/reservations.h"
 
+#include <functional>
 #include <ranges>
 
 #include "base/units.h"
@@ -13,7 +14,12 @@ constexpr Duration kRestAfterRefusal = 1s;
 constexpr Duration kRestWhileDonorsGrow = 100ms;
 
 Reservations::Report report_on(const RunRoom& room) {
-  return {room.name, room.configured, room.wanted, room.held, room.used, room.refusal};
+  return {room.name,
+          std::max(room.wanted, room.sum_over_sharers(std::mem_fn(&RunRoom::wanted))),
+          std::max(room.held, room.sum_over_sharers(std::mem_fn(&RunRoom::held))),
+          room.used + room.sum_over_sharers([](const RunRoom& run) { return run.used.load(); }),
+          room.refusal,
+          room.shared != nullptr};
 }
 
 }  // namespace
@@ -50,6 +56,24 @@ void Reservations::configure(const SharedRoom& room, Size size) {
   want(room, size);
 }
 
+void Reservations::share(const SharedRoom& room, const SharedRoom& configured) {
+  const std::lock_guard lock(state_.mutex);
+  if (room->shared == configured) return;
+  for (const SharedRoom& either : {room->shared, configured}) {
+    if (!either) continue;
+    std::erase_if(either->sharers,
+                  [&](const auto& sharer) { return sharer.expired() || sharer.lock() == room; });
+  }
+  if (configured) configured->sharers.push_back(room);
+  room->shared = configured;
+  state_.wake();
+}
+
+uint64_t Reservations::assured(const RunRoom& room, size_t copies) const {
+  const std::lock_guard lock(state_.mutex);
+  return room.assured(copies);
+}
+
 void Reservations::want(const SharedRoom& room, Size size) {
   const uint64_t extents = size.extents();
   if (extents == 0 && room->wanted == 0) return;
@@ -72,7 +96,7 @@ std::vector<Reservations::Report> Reservations::reports() const {
   const std::lock_guard lock(state_.mutex);
   std::vector<Report> reports;
   for (const std::weak_ptr<RunRoom>& known : state_.rooms) {
-    if (const SharedRoom room = known.lock()) reports.push_back(report_on(*room));
+    if (const SharedRoom room = known.lock(); room && !room->shared) reports.push_back(report_on(*room));
   }
   return reports;
 }
@@ -81,8 +105,9 @@ std::vector<wire::Holder> Reservations::holders() const {
   std::vector<wire::Holder> holders;
   for (const std::weak_ptr<RunRoom>& known : all_) {
     const SharedRoom room = known.lock();
-    if (!room) continue;
-    holders.push_back({.extents = std::max(room->held, room->used.load()),
+    if (!room || room->shared) continue;
+    const Report report = report_on(*room);
+    holders.push_back({.extents = std::max(report.held, report.used),
                        .run = wire::Holder::Text::from(room->name.view()),
                        .host = wire::Holder::Text::from(state_.options.host_name.view())});
   }
@@ -132,7 +157,11 @@ Instant Reservations::tick(Instant now, absl::FunctionRef<bool(Instant)> has_hea
 
 // It is judged before it is announced too, so that one that cannot fit hinders nobody, even for a moment.
 void Reservations::judge(RunRoom& room, Instant now) {
-  const auto refusal = room_.judge_reservation(room.wanted - room.announced, room.copies);
+  const uint64_t now_kept = state_.reserved().extents;
+  const uint64_t announced = std::exchange(room.announced, room.wanted);
+  const uint64_t then_kept = state_.reserved().extents;
+  room.announced = announced;
+  const auto refusal = room_.judge_reservation(then_kept - std::min(then_kept, now_kept), room.copies);
   if (refusal == Refusal::none) {
     room.held = std::exchange(room.announced, room.wanted);
     room.asked_at = now + 1ns;  // A heartbeat of this instant may have left already.

@@ -21,11 +21,11 @@ class Reservations {
   };
   struct Report {
     Name name;
-    bool configured = false;
     uint64_t wanted = 0;  // In extents.
     uint64_t held = 0;
     uint64_t used = 0;
     channel::Refusal refusal{};  // Of the last try, if the rest is still wanted.
+    bool shares_configured = false;
   };
 
   Reservations(FleetState& state, const HostRoom& room) : state_(state), room_(room) {}
@@ -39,8 +39,12 @@ class Reservations {
   // As `ask`, for room that has no run to record it. What the last daemon held in this way is not judged
   // again.
   void configure(const SharedRoom& room, Size size);
+  // Lets a run draw on a configured room too, or with null no longer.
+  void share(const SharedRoom& room, const SharedRoom& configured);
+  // How many extents the run can count on having in all.
+  [[nodiscard]] uint64_t assured(const RunRoom& room, size_t copies) const;
   [[nodiscard]] Report report(const RunRoom& room) const;
-  // Of those that want any.
+  // Of those that want any. A configured one stands for the runs that share it.
   [[nodiscard]] std::vector<Report> reports() const;
   // For the end of a refusal: the runs that have most room, here and on other hosts. It may be empty.
   [[nodiscard]] std::string name_largest_holders() const;

@@ -53,8 +53,9 @@ FleetTable RoomClaim::table_without_own_part() const {
 }
 
 uint64_t RoomClaim::own_part() const {
-  if (!run_ || run_->copies < copies_) return 0;
-  return std::min<uint64_t>(extents_, run_->unused_of(run_->held - std::min(run_->held, run_->claimed)));
+  if (!run_) return 0;
+  const uint64_t assured = run_->assured(copies_);
+  return std::min<uint64_t>(extents_, assured - std::min(assured, run_->used + run_->claimed));
 }
 
 }  // namespace farfence::host

@@ -24,11 +24,9 @@ std::optional<Refusal> Commitment::step(Budget& budget, Instant now) {
   // A request that cannot fit must take no room from other hosts, even for a moment.
   grants_.hold_back(opened_ != 0 && (opened_ != extents_.size() || abandoned_));
   if (verdict_ != Refusal::none) return closed ? verdict_ : std::nullopt;
-  for (; committed_ != extents_.size(); ++committed_) {
-    if (!budget.spend()) return std::nullopt;
-    map_.commit(extents_[committed_]);
-  }
-  return verdict_;
+  for (; committed_ != extents_.size() && budget.spend(); ++committed_) map_.commit(extents_[committed_]);
+  claim_.resize(extents_.size() - committed_);  // The rest count as the run's own now.
+  return committed_ == extents_.size() ? verdict_ : std::nullopt;
 }
 
 std::optional<Refusal> Commitment::judge(Budget& budget, Instant now) {

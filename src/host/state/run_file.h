@@ -22,10 +22,15 @@ struct ProcessId {
 struct RunRecord {
   channel::RunToken token{};
   uint32_t owner = 0;
-  ProcessId founder;  // The process that it was admitted for.
-  channel::RunSpec spec;
+  ProcessId founder;          // The process that it was admitted for.
+  channel::RunSpec spec;      // What it has been granted, with the host's defaults of that time.
   bool has_standing = false;  // It has the configured reservation of its name, in place of the spec's.
-  channel::Spare<223> spare{};
+  bool is_named_service =
+      false;  // Its name has had a configured reservation, which makes it a service for good.
+  channel::Spare<206> spare{};
+  // What it asked for, if a configured reservation has made it do with less of its own. Otherwise zero.
+  uint64_t asked_reserve_bytes = 0;
+  uint64_t asked_room_bytes = 0;
 };
 
 class RunFile {

@@ -16,7 +16,6 @@ def has_ended(rig, name):
     return answer.returncode != 0 or "ended_seconds_ago" in json.loads(answer.stdout)
 
 
-@pytest.mark.known_bug("small-service-that-detaches-is-forgotten", shows="taken for ended")
 def test_a_run_lasts_though_its_service_has_set_a_title_and_detached(rig):
     service = Actor(rig, "service", "move-environment", reserve="16M", attach="late")
     assert not has_ended(rig, "service")
@@ -24,14 +23,12 @@ def test_a_run_lasts_though_its_service_has_set_a_title_and_detached(rig):
     assert not holds_within(3, lambda: has_ended(rig, "service")), "the run was taken for ended"
 
 
-@pytest.mark.known_bug("small-service-that-detaches-is-forgotten", shows="taken for ended", depends_on_timing=True)
 def test_a_run_lasts_though_its_service_detaches_twice(rig):
     names = [Actor(rig, f"service{pause}", f"detach; sleep {pause}; detach", reserve="1M", attach="late").name
              for pause in range(0, 2400, 100)]
     assert not holds_within(2, lambda: any(has_ended(rig, name) for name in names)), "a run was taken for ended"
 
 
-@pytest.mark.known_bug("small-service-that-detaches-is-forgotten", shows="went back to its first terms")
 def test_a_run_lasts_though_its_service_detaches_while_the_daemon_is_down(rig):
     service = Actor(rig, "service", "pid", reserve="8M", attach="late")
     rig.cli("set", "service", "--reserve", "16M", "--limit", "20M")
@@ -42,7 +39,6 @@ def test_a_run_lasts_though_its_service_detaches_while_the_daemon_is_down(rig):
     assert terms_of(rig, "service")[:2] == (16, 20), "the run went back to its first terms"
 
 
-@pytest.mark.known_bug("namesake-takes-a-detached-services-reservation", shows="it got only", depends_on_timing=True)
 def test_a_detached_service_keeps_its_configured_reservation_from_a_younger_namesake(make_rig):
     rig = make_rig(cache="128M", reservations="graph=96M")
     service = Actor(rig, "graph", "fill 12")

@@ -12,7 +12,6 @@ from runs import reserved_mib, restart_host, terms_of
 from tenants import assert_comes_to, samples
 
 
-@pytest.mark.known_bug("set-host-changes-are-dropped", shows="the change was undone")
 def test_a_second_daemon_that_is_refused_undoes_no_change(rig):
     set_host(rig, "--cache", "128M")
     assert "another host daemon" in execute(rig.command_of("host0", cache="32M"), check=False).stderr
@@ -20,7 +19,6 @@ def test_a_second_daemon_that_is_refused_undoes_no_change(rig):
     assert cache_mib(rig) == 128, "the change was undone"
 
 
-@pytest.mark.known_bug("set-host-changes-are-dropped", shows="the change was undone")
 def test_a_change_outlasts_an_edit_of_the_file_that_came_before_it(rig):
     config = rig.dir / "farfence.toml"
     config.write_text('[host]\ncache = "64M"\n')
@@ -32,7 +30,6 @@ def test_a_change_outlasts_an_edit_of_the_file_that_came_before_it(rig):
     assert cache_mib(rig) == 128, "the change was undone"
 
 
-@pytest.mark.known_bug("configured-reservation-replaces-the-runs-own", shows="it was left with 16")
 def test_a_run_falls_back_on_its_own_larger_reservation(make_rig):
     rig = make_rig(reservations="graph=16M")
     Actor(rig, "graph", "fill 33", reserve="32M")
@@ -41,7 +38,6 @@ def test_a_run_falls_back_on_its_own_larger_reservation(make_rig):
     assert (reserved := terms_of(rig, "graph")[0]) == 32, f"it was left with {reserved} MiB"
 
 
-@pytest.mark.known_bug("restart-changes-a-runs-commit", shows="was granted after the restart")
 def test_a_restart_with_another_default_leaves_a_runs_way_to_commit(make_rig):
     rig = make_rig(donor_mib=128)
     job = Actor(rig, "job", "fill 16")
@@ -51,7 +47,6 @@ def test_a_restart_with_another_default_leaves_a_runs_way_to_commit(make_rig):
     assert answer == "ENOMEM"
 
 
-@pytest.mark.known_bug("idle-reservation-is-made-whole-first", shows="the running service stays short")
 def test_cache_that_comes_free_goes_to_a_running_service_before_an_unused_reservation(make_rig):
     rig = make_rig(cache="256M", reservations="idle=48M")
     older, service = (Actor(rig, name, "fill 49", reserve="48M") for name in ("older", "service"))
@@ -61,7 +56,6 @@ def test_cache_that_comes_free_goes_to_a_running_service_before_an_unused_reserv
     assert holds_within(4, lambda: reserved_mib(rig, service) == 48), "the running service stays short"
 
 
-@pytest.mark.known_bug("second-run-of-a-name-is-left-out", shows="it waits for a turn", depends_on_timing=True)
 def test_the_second_run_of_a_configured_service_waits_for_no_turn(make_rig):
     rig = make_rig(reservations="service=4M")
     Actor(rig, "service", "fill 12")

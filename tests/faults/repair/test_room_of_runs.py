@@ -19,7 +19,6 @@ def test_a_run_of_three_copies_forks_within_its_room_after_a_death(make_rig):
     service.do("take 8", "child")
 
 
-@pytest.mark.known_bug("reserved-room-is-counted-twice", shows="the sibling was refused", depends_on_timing=True)
 def test_a_run_has_its_room_while_one_of_its_processes_forks(make_rig):
     """It needs 64 MiB for the parent, 64 for one child, 48 for the sibling, and 4 for each one's heap."""
     rig = make_rig(donor_mib=400, cache="160M")
@@ -33,7 +32,6 @@ def test_a_run_has_its_room_while_one_of_its_processes_forks(make_rig):
         assert parent.do("failed-children") == 0, "the sibling was refused"
 
 
-@pytest.mark.known_bug("reserved-room-is-counted-twice", shows="the donors have less left")
 def test_a_run_can_reserve_room_that_it_has_mostly_committed(make_rig):
     rig = make_rig(donor_mib=200)
     await_memory(rig)
@@ -43,13 +41,11 @@ def test_a_run_can_reserve_room_that_it_has_mostly_committed(make_rig):
     service.do("take 12")
 
 
-@pytest.mark.known_bug("reaped-child-counts-against-the-limit", shows="a fork was refused", depends_on_timing=True)
 def test_a_child_that_was_reaped_does_not_count_against_the_limit(rig):
     parent = Actor(rig, "parent", "fill 100", commit_limit="260M")
     assert not holds_within(8, lambda: parent.do("repeat 20; helper", "failures")), "a fork was refused"
 
 
-@pytest.mark.known_bug("second-run-of-a-name-is-left-out", shows="told to take 100: ENOMEM")
 def test_all_running_namesakes_share_room_that_is_configured_for_them(make_rig):
     rig = make_rig(donor_mib=256)
     await_memory(rig)
@@ -61,7 +57,6 @@ def test_all_running_namesakes_share_room_that_is_configured_for_them(make_rig):
     younger.do("take 100")
 
 
-@pytest.mark.known_bug("configured-reservation-replaces-the-runs-own", shows="told to take 40: ENOMEM")
 @pytest.mark.parametrize("copies, changes", [(3, ["--reserve=graph=8M+52M"]), (2, ["--reserve=graph=8M+12M"]),
                                              (2, ["--reserve=graph=8M+52M", "--unreserve=graph"])],
                          ids=["fewer copies", "less room", "removed again"])
@@ -75,7 +70,6 @@ def test_a_run_keeps_its_own_room_when_room_is_configured_for_its_name(make_rig,
     graph.do("take 40")
 
 
-@pytest.mark.known_bug("users-limit-ignores-reserved-room", shows="told to take 64: ENOMEM")
 def test_a_service_has_its_room_whatever_its_user_has_taken_since(make_rig):
     rig = make_rig(user_commit_limit="128M")
     service = Actor(rig, "service", "take 12", reserve_room="96M", nobody=True)

@@ -200,7 +200,7 @@ void Ledger::queue_admissions(Member& member, uint64_t pages, uint64_t held, uin
 
 bool Ledger::tick(Instant now) {
   now_ = clock_.read(now);
-  for (RunEntry& run : runs_) gather_what_is_owed(run);
+  gather_what_is_owed();
   release_holds([&](const RunEntry& hold) {
     return now_ >= hold.held_until || std::ranges::any_of(runs_, [&](const RunEntry& run) {
              return run.gathering() && now_ - run.last_gathered > kHoldsYieldAfter;

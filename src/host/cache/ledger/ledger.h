@@ -73,7 +73,7 @@ class Ledger {
                                   const std::function<uint64_t(const RunEntry&)>& claim_of) const;
   RunEntry& find_or_add(const channel::RunSpec& spec, const Applicant& applicant);
   void gather(RunEntry& run, uint64_t reservation);
-  void gather_what_is_owed(RunEntry& run);
+  void gather_what_is_owed();
   void move_standing(RunEntry& from, RunEntry& to);
   void remove(RunEntry& run);
   // Oldest first, for as long as `wanted` says so of one.

@@ -43,7 +43,7 @@ void Ledger::set_standing(const std::string& name, uint64_t frames) {
   if (run == runs_.end()) run = runs_.insert(run, RunEntry{.name = name, .open = false});
   run->owed = run->standing = frames;
   set_reservation(*run, frames == 0 && run->open ? run->granted : std::min(run->reservation, frames));
-  gather_what_is_owed(*run);
+  gather_what_is_owed();
 }
 
 Result<RunEntry*> Ledger::open(const channel::RunSpec& spec, const Applicant& applicant, Instant now) {
@@ -67,12 +67,9 @@ RunEntry& Ledger::reopen(const channel::RunSpec& spec, const Applicant& applican
   now_ = clock_.read(now);
   RunEntry& run = find_or_add(spec, applicant);
   set_terms(run, spec);
-  if (run.standing > 0 || shared_queue_) return run;
-  run.owed = std::min(frames_in(spec.reserve_bytes), run.stated_limit);
-  auto vacant = runs_ | std::views::filter(is_vacant_standing);
-  for (RunEntry& other : vacant) set_reservation(other, 0);
-  gather_what_is_owed(run);
-  for (RunEntry& other : vacant) gather_what_is_owed(other);
+  if (run.standing == 0 && !shared_queue_)
+    run.owed = std::min(frames_in(spec.reserve_bytes), run.stated_limit);
+  gather_what_is_owed();
   return run;
 }
 
@@ -180,10 +177,26 @@ void Ledger::gather(RunEntry& run, uint64_t reservation) {
   set_reservation(run, reservation);
 }
 
-void Ledger::gather_what_is_owed(RunEntry& run) {
-  if (run.reservation >= run.owed) return;
-  const uint64_t fits = std::min(run.owed, room_for(run, &RunEntry::reservation));
-  if (fits > run.reservation) gather(run, fits);
+// Runs with a configured reservation come first, then the others from the oldest, and last the configured
+// reservations that no run is using. Only those give anything back.
+void Ledger::gather_what_is_owed() {
+  const auto in_use = [](const RunEntry& run) { return is_vacant_standing(run) ? 0 : run.reservation; };
+  for (const bool is_configured : {true, false}) {
+    for (RunEntry& run : runs_) {
+      if (!run.open || run.reservation >= run.owed || (run.standing > 0) != is_configured) continue;
+      const uint64_t fits = std::min(run.owed, room_for(run, in_use));
+      if (fits <= run.reservation) continue;
+      for (RunEntry& vacant : runs_ | std::views::filter(is_vacant_standing)) {
+        if (room_for(run, &RunEntry::reservation) < fits) set_reservation(vacant, 0);
+      }
+      gather(run, fits);
+    }
+  }
+  for (RunEntry& run : runs_ | std::views::filter(is_vacant_standing)) {
+    if (run.reservation >= run.owed) continue;
+    const uint64_t fits = std::min(run.owed, room_for(run, &RunEntry::reservation));
+    if (fits > run.reservation) gather(run, fits);
+  }
 }
 
 void Ledger::remove(RunEntry& run) {

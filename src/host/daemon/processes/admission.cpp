@@ -39,33 +39,63 @@ Reservations::Size room_of(const channel::RunSpec& spec) {
   return {spec.reserve_room_bytes, spec.copies_wanted()};
 }
 
+// Returns the changes that would put them back.
+std::vector<Admission::Change> take_reservations(channel::RunSpec& spec) {
+  std::vector<Admission::Change> changes;
+  if (spec.is_latency_class()) spec.run_class = channel::Class::latency;
+  if (spec.reserve_bytes != 0) changes.push_back({.reserve_bytes = std::exchange(spec.reserve_bytes, 0)});
+  if (spec.headroom_bytes != 0) changes.push_back({.headroom_bytes = std::exchange(spec.headroom_bytes, 0)});
+  if (spec.reserve_room_bytes != 0)
+    changes.push_back({.reserve_room_bytes = std::exchange(spec.reserve_room_bytes, 0)});
+  return changes;
+}
+
+bool has_room_for(const StandingReservation& standing, uint64_t bytes, size_t copies) {
+  return bytes <= standing.room_bytes && copies <= std::max(standing.copies, kLeastCopies);
+}
+
 }  // namespace
 
+// A straggler is a process that has lost its tie, and outlived its run. It is in the middle of its work, so
+// it starts with nothing reserved, and gets what can still be had.
 tl::expected<std::shared_ptr<Run>, Refused> Admission::join(const channel::Hello& hello, uint32_t user,
                                                             int pid) {
   std::shared_ptr<Run> run = runs_.find(hello.token);
+  std::vector<Change> wishes;
   if (!run) {
-    auto founded = found(hello, user, pid);
+    channel::RunSpec spec = runs_.last_terms(hello.token).value_or(hello.spec);
+    if (hello.purpose == channel::Purpose::attach && spec.outlasts_exec != 0)
+      wishes = take_reservations(spec);
+    auto founded = found({.token = hello.token, .owner = user, .spec = spec}, pid);
     FARFENCE_TRY(founded);
     run = std::move(*founded);
   }
   if (!run->admitted) FARFENCE_TRY(complete(run));
+  for (const Change& wish : wishes) {
+    const std::lock_guard turn(run->turn);
+    if (const Result<> granted = amend(*run, wish); !granted) {
+      runs_.refusals().note(hello.spec.name.view(), Refusal::reservation,
+                            "a process has outlived its run, and goes on with less: " + granted.error(),
+                            clock_now());
+    }
+  }
   return run;
 }
 
 // A service that is restarted must not be refused what its last run is just giving back.
-tl::expected<std::shared_ptr<Run>, Refused> Admission::found(const channel::Hello& hello, uint32_t user,
-                                                             int pid) {
-  if (hello.spec.run_class > channel::Class::batch) return refuse(Refusal::invalid, "unknown class");
-  if (hello.spec.copies != 0 && (hello.spec.copies < kLeastCopies || hello.spec.copies > kMostCopies))
-    return refuse(Refusal::invalid, fmt::format("a run can keep 2 or 3 copies, not {}", hello.spec.copies));
-  FARFENCE_TRY(check_paging_rate(hello.spec).map_error(as(Refusal::invalid)));
+tl::expected<std::shared_ptr<Run>, Refused> Admission::found(RunRecord record, int pid) {
+  const channel::RunSpec& spec = record.spec;
+  if (spec.run_class > channel::Class::batch) return refuse(Refusal::invalid, "unknown class");
+  if (spec.copies != 0 && (spec.copies < kLeastCopies || spec.copies > kMostCopies))
+    return refuse(Refusal::invalid, fmt::format("a run can keep 2 or 3 copies, not {}", spec.copies));
+  FARFENCE_TRY(check_paging_rate(spec).map_error(as(Refusal::invalid)));
   const auto founder = Task::process(pid).map_error(as(Refusal::host));
   FARFENCE_TRY(founder);
+  record.founder = founder->id();
   constexpr int kTries = 2000;
   for (int tries = 1;; ++tries, std::this_thread::sleep_for(1ms)) {
     const bool settled = !processes_.has_ends_to_tend();
-    auto run = open({.token = hello.token, .owner = user, .founder = founder->id(), .spec = hello.spec});
+    auto run = open(record);
     if (run || settled || tries == kTries) return run;
   }
 }
@@ -73,7 +103,7 @@ tl::expected<std::shared_ptr<Run>, Refused> Admission::found(const channel::Hell
 tl::expected<std::shared_ptr<Run>, Refused> Admission::open(RunRecord record) {
   const std::lock_guard lock(judging_);
   if (auto run = runs_.find(record.token)) return run;
-  record.spec = runs_.last_terms(record.token).value_or(record.spec);
+  runs_.tend();
   const StandingReservation* standing = runs_.standing_for(record.spec.name.view());
   if (standing != nullptr && !standing->allows(record.owner)) {
     return refuse(Refusal::limit,
@@ -81,8 +111,8 @@ tl::expected<std::shared_ptr<Run>, Refused> Admission::open(RunRecord record) {
   }
   if (standing != nullptr) record.spec.copies = std::max(record.spec.copies, standing->copies);
   if (standing != nullptr && standing->room_bytes != 0) {
-    if (std::exchange(record.spec.reserve_room_bytes, 0) > standing->room_bytes ||
-        record.spec.copies > std::max(standing->copies, kLeastCopies)) {
+    record.asked_room_bytes = std::exchange(record.spec.reserve_room_bytes, 0);
+    if (!has_room_for(*standing, record.asked_room_bytes, record.spec.copies)) {
       return refuse(
           Refusal::limit,
           fmt::format("the host's `reservations` give that name room for {} copies of {}, and no more",
@@ -90,16 +120,17 @@ tl::expected<std::shared_ptr<Run>, Refused> Admission::open(RunRecord record) {
     }
   }
   record.has_standing = standing != nullptr && runs_.is_standing_free(standing->name);
-  const uint64_t own_bytes = kept_bytes(record.spec, record.has_standing);
-  FARFENCE_TRY(check_user(record.owner, own_bytes, nullptr).map_error(as(Refusal::limit)));
   std::shared_ptr<Run> predecessor;
   for (const auto& run : runs_.all()) {
     if (record.has_standing && run->cache->holding().standing && runs_.spec_of(*run).name == record.spec.name)
       predecessor = run;
   }
-  return check_cgroups(record.founder.pid, record.spec, record.has_standing ? standing->bytes : 0,
-                       predecessor.get())
-      .and_then([&] { return runs_.open(record, left_to(record.owner, nullptr) - own_bytes); })
+  FARFENCE_TRY(check({.user = record.owner,
+                      .pid = record.founder.pid,
+                      .spec = record.spec,
+                      .configured_bytes = record.has_standing ? standing->bytes : 0,
+                      .predecessor = predecessor.get()}));
+  return runs_.open(record, left_to(record.owner, nullptr) - kept_bytes(record.spec, record.has_standing))
       .map_error(as(Refusal::reservation));
 }
 
@@ -125,11 +156,16 @@ Result<> Admission::change(Run& run, const Change& change) {
                 format_size(holding.promised * kPageBytes));
   }
   if ((holding.standing && change.reserve_bytes) ||
-      (change.reserve_room_bytes && room_.report(*run.terms.room).configured)) {
+      (change.reserve_room_bytes && before.reserve_room_bytes == 0 &&
+       room_.report(*run.terms.room).shares_configured)) {
     return fail("'{}' has its reservation from the host's `reservations`; change it with `farfence set-host`",
                 before.name.view());
   }
-  channel::RunSpec spec = before;
+  return amend(run, change);
+}
+
+Result<> Admission::amend(Run& run, const Change& change) {
+  channel::RunSpec spec = runs_.spec_of(run);
   spec.reserve_bytes = change.reserve_bytes.value_or(spec.reserve_bytes);
   spec.reserve_room_bytes = change.reserve_room_bytes.value_or(spec.reserve_room_bytes);
   spec.limit_bytes = change.limit_bytes.value_or(spec.limit_bytes);
@@ -141,20 +177,22 @@ Result<> Admission::change(Run& run, const Change& change) {
   FARFENCE_TRY(reserve_room(run, spec).map_error(&Refused::reason));
   Result<> changed = change_share(run, spec);
   // Only now is any room given up, since it might not be had again.
-  if (change.reserve_room_bytes) room_.ask(run.terms.room, room_of(runs_.spec_of(run)));
+  if (change.reserve_room_bytes) keep_recorded_room(run);
+  if (changed)
+    runs_.forget_asked(run, change.reserve_bytes.has_value(), change.reserve_room_bytes.has_value());
   return changed;
 }
 
 Result<> Admission::change_share(Run& run, const channel::RunSpec& spec) {
   FARFENCE_TRY(ask_for(run, spec));
   if (Result<> in_hand = await_reservation(run); !in_hand) {
-    FARFENCE_TRY(run.cache->change(runs_.spec_of(run), clock_now()));
+    FARFENCE_TRY(runs_.ask_cache(run, runs_.spec_of(run)));
     return in_hand;
   }
   return runs_.grant(run, spec);
 }
 
-Admission::Verdict Admission::reserve_room(const Run& run, const channel::RunSpec& spec) {
+Admission::Verdict Admission::reserve_room(Run& run, const channel::RunSpec& spec) {
   const SharedRoom& room = run.terms.room;
   const uint64_t before = room_.report(*room).held;
   if (room_of(spec).extents() <= before) return {};
@@ -163,9 +201,9 @@ Admission::Verdict Admission::reserve_room(const Run& run, const channel::RunSpe
   FARFENCE_TRY(ask_for_room(run, spec).map_error(as(Refusal::limit)));
   for (;; std::this_thread::sleep_for(500us)) {
     const Reservations::Report report = room_.report(*room);
-    if (report.held == report.wanted || report.configured) return {};
+    if (report.held == report.wanted) return {};
     if (report.refusal == Refusal::none) continue;
-    room_.ask(room, {before * kExtentBytes, spec.copies_wanted()});
+    keep_recorded_room(run);
     return refuse(report.refusal,
                   fmt::format("cannot reserve room for {}: {}", format_size(spec.reserve_room_bytes),
                               report.refusal == Refusal::replicas
@@ -175,29 +213,72 @@ Admission::Verdict Admission::reserve_room(const Run& run, const channel::RunSpe
 }
 
 // No run may reserve what it could not commit.
-Result<> Admission::ask_for_room(const Run& run, const channel::RunSpec& spec) {
+Result<> Admission::ask_for_room(Run& run, const channel::RunSpec& spec) {
   if (spec.commit_limit_bytes != 0 && spec.reserve_room_bytes > spec.commit_limit_bytes)
     return fail("that is more room than its commit limit of {}", format_size(spec.commit_limit_bytes));
-  const std::lock_guard lock(judging_);
-  uint64_t extents = room_of(spec).extents();
-  for (const auto& other : runs_.all()) {
-    if (other.get() == &run || other->record.owner != run.record.owner) continue;
-    const Reservations::Report report = room_.report(*other->terms.room);
-    extents += std::max<uint64_t>(report.configured ? 0 : report.wanted, other->terms.committed_extents);
-  }
-  if (const uint64_t limit = run.terms.user->limit_extents; extents > limit)
+  if (const uint64_t limit = run.terms.user->limit_extents;
+      !run.terms.count_reserved(room_of(spec).extents(), limit))
     return fail("that room would take its user past the host's user-commit-limit of {}",
                 format_size(limit * kExtentBytes));
   room_.ask(run.terms.room, room_of(spec));
   return {};
 }
 
-// It is judged as a restart with those settings would be, and saved before anything changes.
-Result<> Admission::change_cache(Cache& cache, const std::function<Result<Revision>()>& revise) {
+void Admission::keep_recorded_room(Run& run) {
+  Reservations::Size size = room_of(runs_.spec_of(run));
+  if (!run.admitted) size.bytes = 0;
+  run.terms.count_reserved(size.extents());
+  room_.ask(run.terms.room, size);
+}
+
+Result<Admission::Remarks> Admission::change_cache(Cache& cache,
+                                                   const std::function<Result<Revision>()>& revise) {
   const std::lock_guard turn(revising_);
-  const Result<Revision> revision = revise();
-  FARFENCE_TRY(revision);
-  const CacheOptions& options = revision->cache;
+  FARFENCE_TRY(revise().and_then([&](const Revision& revision) { return revise_cache(cache, revision); }));
+  Remarks remarks = restore_own_terms();
+  const std::lock_guard lock(judging_);
+  runs_.configure_rooms();
+  return remarks;
+}
+
+Admission::Remarks Admission::restore_own_terms() {
+  Remarks remarks;
+  for (const auto& run : runs_.all()) {
+    if (run->admitted) restore_own_terms(*run, remarks);
+  }
+  return remarks;
+}
+
+void Admission::restore_own_terms(Run& run, Remarks& remarks) {
+  const RunRecord record = runs_.record_of(run);
+  const std::string_view name = record.spec.name.view();
+  std::unique_lock lock(judging_);
+  const StandingReservation* found = runs_.standing_for(name);
+  const auto standing = found != nullptr && found->allows(record.owner) ? *found : StandingReservation();
+  lock.unlock();
+  const auto ask = [&](std::string_view option, uint64_t bytes, const Change& change) {
+    const std::lock_guard turn(run.turn);
+    if (const Result<> granted = amend(run, change); !granted)
+      remarks.push_back(fmt::format("'{}' cannot have its own {} of {}: {}", name, option, format_size(bytes),
+                                    granted.error()));
+  };
+  if (const uint64_t bytes = record.asked_room_bytes;
+      bytes != 0 && !has_room_for(standing, bytes, record.spec.copies))
+    ask("--reserve-room", bytes, {.reserve_room_bytes = bytes});
+  const uint64_t limit = record.spec.limit_bytes != 0 ? record.spec.limit_bytes : UINT64_MAX;
+  const uint64_t own = std::min(std::max(record.asked_reserve_bytes, record.spec.reserve_bytes), limit);
+  if (standing.bytes == 0) {
+    if (record.asked_reserve_bytes != 0) ask("--reserve", own, {.reserve_bytes = own});
+  } else if (own > standing.bytes) {
+    remarks.push_back(fmt::format(
+        "'{}' asked for {}, which is more than the configured {}; it has {} reserved", name, format_size(own),
+        format_size(standing.bytes), format_size(run.cache->holding().promised * kPageBytes)));
+  }
+}
+
+// It is judged as a restart with those settings would be, and saved before anything changes.
+Result<> Admission::revise_cache(Cache& cache, const Revision& revision) {
+  const CacheOptions& options = revision.cache;
   if (!options.fence) return fail("a cache with `no-fence` cannot be changed");
   const uint64_t growth = minus_or_zero(options.bytes, cache.bytes());
   if (const uint64_t spare = spare_host_frames(); growth / kPageBytes > spare)
@@ -211,8 +292,17 @@ Result<> Admission::change_cache(Cache& cache, const std::function<Result<Revisi
     if (!is_recorded && holding.promised + holding.headroom != 0)
       return fail("'{}' is just getting a reservation; try again", runs_.spec_of(*run).name.view());
   }
-  FARFENCE_TRY(check_room_for_recorded_runs(runs_.state_dir(), options));
-  FARFENCE_TRY(revision->save());
+  FARFENCE_TRY(check_room_for_recorded_runs(runs_.places(), options));
+  const Runs::Configured revised = runs_.holders_of(options.standing);
+  for (const auto& [run, bytes] : revised) {
+    if (frames_in(bytes) <= run->cache->holding().promised) continue;
+    const channel::RunSpec spec = runs_.spec_of(*run);
+    if (const Verdict fits =
+            check({run->record.owner, chief_process(*run), spec, bytes, run.get()}, &revised);
+        !fits)
+      return fail("'{}' is running, and {}", spec.name.view(), fits.error().reason);
+  }
+  FARFENCE_TRY(revision.save());
   if (growth != 0) cache.resize(options.bytes);
   runs_.configure(options.standing);
   cache.resize(options.bytes);
@@ -223,13 +313,12 @@ Result<> Admission::change_cache(Cache& cache, const std::function<Result<Revisi
 Result<> Admission::ask_for(Run& run, const channel::RunSpec& spec) {
   const std::lock_guard lock(judging_);
   const CacheRun::Holding holding = run.cache->holding();
-  if (const uint64_t own = kept_bytes(spec, holding.standing);
-      own > kept_bytes(runs_.spec_of(run), holding.standing)) {
-    FARFENCE_TRY(check_user(run.record.owner, own, &run));
-    FARFENCE_TRY(
-        check_cgroups(chief_process(run), spec, holding.standing ? holding.promised * kPageBytes : 0, &run));
+  if (kept_bytes(spec, holding.standing) > kept_bytes(runs_.spec_of(run), holding.standing)) {
+    const uint64_t configured_bytes = holding.standing ? holding.promised * kPageBytes : 0;
+    FARFENCE_TRY(check({run.record.owner, chief_process(run), spec, configured_bytes, &run})
+                     .map_error(&Refused::reason));
   }
-  return run.cache->change(spec, clock_now());
+  return runs_.ask_cache(run, spec);
 }
 
 Result<> Admission::await_reservation(const Run& run) {
@@ -257,10 +346,8 @@ void Admission::displace_neighbours(const Run& run) {
   }
   // Any of its processes may come to own it, and one that has just ended seems to be in no cgroup.
   uint64_t spare = spare_frames({run.record.founder.pid, unfilled(run)}, others);
-  for (const auto& process : processes_.list()) {
-    if (process->origin().run.get() == &run)
-      spare = std::min(spare, spare_frames({process->pid(), unfilled(run)}, others));
-  }
+  for (const int pid : processes_.pids_of(run))
+    spare = std::min(spare, spare_frames({pid, unfilled(run)}, others));
   run.cache->displace_neighbours(spare);
 }
 
@@ -275,34 +362,34 @@ uint64_t Admission::left_to(uint32_t user, const Run* self) const {
   return left;
 }
 
-Result<> Admission::check_user(uint32_t user, uint64_t reserve_bytes, const Run* self) const {
-  const uint64_t left = left_to(user, self);
-  if (reserve_bytes <= left) return {};
-  return fail("this host lets a user reserve {}, and {} {} of that left", format_size(user_reserve_bytes_),
-              self == nullptr ? "you have" : "the run's user has", format_size(left));
-}
-
-Result<> Admission::check_cgroups(int pid, const channel::RunSpec& spec, uint64_t standing_bytes,
-                                  const Run* self) const {
-  const uint64_t reserve_bytes = kept_bytes(spec, standing_bytes != 0) + standing_bytes;
-  if (reserve_bytes == 0) return {};
+Admission::Verdict Admission::check(const Share& share, const Runs::Configured* revised) const {
+  const uint64_t own_bytes = kept_bytes(share.spec, share.configured_bytes != 0);
+  // `set-host` adds nothing to what a user has reserved.
+  if (const uint64_t left = left_to(share.user, share.run); own_bytes > left && revised == nullptr) {
+    return refuse(Refusal::limit,
+                  fmt::format("this host lets a user reserve {}, and {} {} of that left",
+                              format_size(user_reserve_bytes_),
+                              share.run == nullptr ? "you have" : "the run's user has", format_size(left)));
+  }
+  const uint64_t frames = with_slack(frames_in(own_bytes + share.configured_bytes));
+  if (frames == 0) return {};
   std::vector<PlacedReservation> others;
   for (const auto& run : runs_.all()) {
-    const CacheRun::Holding holding = run->cache->holding();
-    const uint64_t frames = holding.reserved + holding.headroom;
-    if (run.get() != self && frames != 0) others.push_back({chief_process(*run), frames});
+    CacheRun::Holding holding = run->cache->holding();
+    if (revised != nullptr && (holding.standing || revised->contains(run)))
+      holding.reserved = with_slack(
+          frames_in(revised->contains(run) ? revised->at(run) : runs_.spec_of(*run).reserve_bytes));
+    if (run.get() != share.run && run.get() != share.predecessor && holding.reserved + holding.headroom != 0)
+      others.push_back({chief_process(*run), holding.reserved + holding.headroom});
   }
-  return check_fits_cgroups({pid, with_slack(frames_in(reserve_bytes)), spec.limit_bytes != 0}, others);
+  return check_fits_cgroups({share.pid, frames, share.spec.limit_bytes != 0}, others)
+      .map_error(as(Refusal::reservation));
 }
 
 // The one whose cgroups must hold the reservation: its owner, if it has one.
 int Admission::chief_process(const Run& run) const {
-  std::pair<uint64_t, int> chief{0, run.record.founder.pid};
-  for (const auto& process : processes_.list()) {
-    if (process->origin().run.get() == &run)
-      chief = std::max(chief, {1 + process->frames().reserved() + process->frames().held(), process->pid()});
-  }
-  return chief.second;
+  const std::vector<int> pids = processes_.pids_of(run);
+  return pids.empty() ? run.record.founder.pid : pids.front();
 }
 
 }  // namespace farfence::host

@@ -4,7 +4,7 @@
 
 #include "host/daemon/bell.h"
 #include "host/daemon/cache_change.h"
-#include "host/daemon/processes/processes.h"
+#include "host/daemon/processes/runs.h"
 
 namespace farfence::host {
 
@@ -17,7 +17,7 @@ struct Refused {
 class Admission {
  public:
   // `controller` is rung when the cache needs a tick.
-  Admission(Runs& runs, Processes& processes, Reservations& room, Bell& controller,
+  Admission(Runs& runs, RunProcesses& processes, Reservations& room, Bell& controller,
             uint64_t user_reserve_bytes)
       : runs_(runs),
         processes_(processes),
@@ -38,8 +38,12 @@ class Admission {
   };
   // On failure the run stays as it was.
   Result<> change(Run& run, const Change& change);
-  // So does the host.
-  Result<> change_cache(Cache& cache, const std::function<Result<Revision>()>& revise);
+  // So does the host. On success it tells of each run that has less than it asked for, or more than is
+  // configured.
+  using Remarks = std::vector<std::string>;
+  Result<Remarks> change_cache(Cache& cache, const std::function<Result<Revision>()>& revise);
+  // Gives each run what it asked for itself, if no configured reservation stands in for that any longer.
+  Remarks restore_own_terms();
 
   // What the user may still reserve. `self` is the run whose reservation the new one replaces, if any.
   [[nodiscard]] uint64_t left_to(uint32_t user, const Run* self) const;
@@ -47,25 +51,38 @@ class Admission {
  private:
   using Verdict = tl::expected<void, Refused>;
 
-  tl::expected<std::shared_ptr<Run>, Refused> found(const channel::Hello& hello, uint32_t user, int pid);
+  tl::expected<std::shared_ptr<Run>, Refused> found(RunRecord record, int pid);
   tl::expected<std::shared_ptr<Run>, Refused> open(RunRecord record);
   Verdict complete(const std::shared_ptr<Run>& run);
+  // Under the run's turn.
+  Result<> amend(Run& run, const Change& change);
   Result<> change_share(Run& run, const channel::RunSpec& spec);
+  void restore_own_terms(Run& run, Remarks& remarks);
+  Result<> revise_cache(Cache& cache, const Revision& revision);
   Result<> ask_for(Run& run, const channel::RunSpec& spec);
   // On failure it has what it had.
-  Verdict reserve_room(const Run& run, const channel::RunSpec& spec);
-  Result<> ask_for_room(const Run& run, const channel::RunSpec& spec);
+  Verdict reserve_room(Run& run, const channel::RunSpec& spec);
+  Result<> ask_for_room(Run& run, const channel::RunSpec& spec);
+  void keep_recorded_room(Run& run);
   Result<> await_reservation(const Run& run);
   // If the host and the run's cgroups have the memory for it.
   void displace_neighbours(const Run& run);
 
-  [[nodiscard]] Result<> check_user(uint32_t user, uint64_t reserve_bytes, const Run* self) const;
-  [[nodiscard]] Result<> check_cgroups(int pid, const channel::RunSpec& spec, uint64_t standing_bytes,
-                                       const Run* self) const;
+  // What a run is to have of the cache.
+  struct Share {
+    uint32_t user = 0;
+    int pid = 0;  // Whose cgroups must hold it.
+    channel::RunSpec spec;
+    uint64_t configured_bytes = 0;     // In place of the spec's reservation.
+    const Run* run = nullptr;          // Null if it is new.
+    const Run* predecessor = nullptr;  // Which is to hand the configured reservation over.
+  };
+  // For `run`, `set` and `set-host`. With the last, the configured reservations would be `revised`.
+  [[nodiscard]] Verdict check(const Share& share, const Runs::Configured* revised = nullptr) const;
   [[nodiscard]] int chief_process(const Run& run) const;
 
   Runs& runs_;
-  Processes& processes_;
+  RunProcesses& processes_;
   Reservations& room_;
   Bell& controller_;
   const uint64_t user_reserve_bytes_;

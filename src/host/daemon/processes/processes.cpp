@@ -1,8 +1,9 @@
 #include "host/daemon/processes/processes.h"
 
+#include <ranges>
+
 #include "base/scheduling.h"
 #include "base/thread_room.h"
-#include "host/daemon/processes/run_members.h"
 
 namespace farfence::host {
 
@@ -38,8 +39,7 @@ Result<> Processes::watch(Watched watched) {
   const std::lock_guard lock(mutex_);
   const int fd = watched.pidfd.get();
   const Run& run = watched.process ? *watched.process->origin().run : *watched.run;
-  Tender& tender = watched.process ? tender_of(run) : holders_tender_;
-  FARFENCE_TRY(tender.watch(&run, fd, [this, fd] { on_ended(fd); }));
+  FARFENCE_TRY(tender_of(run).watch(&run, fd, [this, fd] { on_ended(fd); }));
   std::erase_if(newborn_, [&](const auto& child) {
     return !child.owner_before(watched.process) && !watched.process.owner_before(child);
   });
@@ -117,13 +117,12 @@ void Processes::tend(const std::function<void()>& meanwhile) {
     });
   };
   const std::array threads{start(services_tender_, Precedence::serves_waiters_soon),
-                           start(batch_tender_, Precedence::ordinary),
-                           start(holders_tender_, Precedence::serves_waiters_soon)};
+                           start(batch_tender_, Precedence::ordinary)};
   meanwhile();
 }
 
 bool Processes::has_ends_to_tend() const {
-  return restoring_ || services_tender_.has_ends() || batch_tender_.has_ends() || holders_tender_.has_ends();
+  return restoring_ || services_tender_.has_ends() || batch_tender_.has_ends();
 }
 
 void Processes::on_ended(int pidfd) {
@@ -137,16 +136,10 @@ void Processes::on_ended(int pidfd) {
     ended_counts_.add(name, run, last, clock_now());
   }
   const Watched ended = std::move(watched_.extract(pidfd).mapped());
-  const bool was_last_holder =
-      std::ranges::none_of(watched_, [&](const auto& other) { return other.second.run == ended.run; });
   lock.unlock();
   if (ended.process) {
     const std::lock_guard after_any_look(looking_);
     return end(*ended.process);
-  }
-  if (was_last_holder && runs_.spec_of(*ended.run).attaches_late != 0) {
-    for (const int small : processes_bearing(ended.run->record.token))
-      std::ignore = hold_run(small, ended.run);
   }
   runs_.remove_holder(*ended.run, ended.holder);
 }
@@ -167,6 +160,16 @@ void Processes::on_fleet_change() {
 std::vector<std::shared_ptr<ServedProcess>> Processes::list() const {
   const std::lock_guard lock(mutex_);
   return living();
+}
+
+std::vector<int> Processes::pids_of(const Run& run) const {
+  std::multimap<uint64_t, int, std::greater<>> by_frames;
+  for (const auto& process : list()) {
+    if (process->origin().run.get() == &run)
+      by_frames.emplace(process->frames().reserved() + process->frames().held(), process->pid());
+  }
+  const auto pids = std::views::values(by_frames);
+  return {pids.begin(), pids.end()};
 }
 
 Processes::Census Processes::census() const {

@@ -15,7 +15,7 @@ namespace farfence::host {
 
 // Every process on the host, from its attachment or birth to its end. Safe for any thread.
 // Starting and ending a partition can take milliseconds, so neither is done under the lock.
-class Processes final : private Nursery {
+class Processes final : public RunProcesses, private Nursery {
  public:
   Processes(const StateDir& state, Runs& runs, Fleet& fleet, LinkScheduler& link, PoolThreads& threads);
   ~Processes() override;
@@ -26,8 +26,8 @@ class Processes final : private Nursery {
   Result<> restore(std::vector<RecordedRun> recorded,
                    const std::function<void(int pid, const std::shared_ptr<Run>&)>& before_taking_over);
 
-  // Keeps a run that outlasts exec open for as long as the process lives.
-  Result<> hold_run(int pid, std::shared_ptr<Run> run);
+  Result<> hold_run(int pid, std::shared_ptr<Run> run) override;
+  [[nodiscard]] std::vector<int> pids_of(const Run& run) const override;
   Result<std::shared_ptr<ServedProcess>> start_new(std::shared_ptr<Run> run, Fd userfaultfd, ClientLink link,
                                                    uint64_t arena_address, int pid);
   // Waits a little for the parent's daemon thread to report the fork. Null if there is no such child.
@@ -58,7 +58,6 @@ class Processes final : private Nursery {
   // Before the daemon ends, and while it still tends. Lets no further fork begin, and gives those under way a
   // second to return. A child that it left half made would need a second snapshot.
   void finish_forks();
-  // Whether some process may have ended whose frames and run are still held.
   [[nodiscard]] bool has_ends_to_tend() const override;
 
   void on_fleet_change();
@@ -130,7 +129,6 @@ class Processes final : private Nursery {
   // One chore can take long, and batch work makes most of them.
   Tender services_tender_;
   Tender batch_tender_;
-  Tender holders_tender_;  // The end of a run takes a look at every process of the machine.
   std::atomic<bool> restoring_ = true;
   std::atomic<bool> stopping_ = false;
   std::atomic<size_t> forks_under_way_ = 0;

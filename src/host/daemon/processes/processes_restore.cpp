@@ -170,7 +170,7 @@ Result<> Processes::reopen_runs(std::vector<RecordedRun> recorded, std::span<Sur
   for (Survivor& survivor : survivors) by_run.emplace(survivor.partition().client.run, &survivor);
   std::vector<std::shared_ptr<Run>> reopened;
   for (auto& [file, record, holders] : recorded) {
-    if (!record || (holders.empty() && !by_run.contains(record->token))) {
+    if (!record || (holders.empty() && !by_run.contains(record->token) && !runs_.is_tied(record->token))) {
       file.remove();
       continue;
     }

@@ -35,16 +35,18 @@ Result<std::vector<RecordedRun>> recorded_runs(const std::filesystem::path& stat
   return runs;
 }
 
-Result<> check_room_for_recorded_runs(const std::filesystem::path& state_dir, const CacheOptions& options) {
+Result<> check_room_for_recorded_runs(const RunPlaces& places, const CacheOptions& options) {
   const auto cache = Cache::create(options);
   FARFENCE_TRY(cache);
-  const auto recorded = recorded_runs(state_dir);
+  const auto recorded = recorded_runs(places.state_dir);
   FARFENCE_TRY(recorded);
   LossRecord no_losses;
-  Runs runs(**cache, state_dir, {}, options.standing, no_losses);
+  Runs runs(**cache, places, {}, options.standing, no_losses);
   std::vector<std::shared_ptr<Run>> reopened;
   for (const auto& [file, record, holders] : *recorded) {
-    if (!record || (holders.empty() && !Task::find(record->founder).value_or(std::nullopt))) continue;
+    if (!record || (holders.empty() && !runs.is_tied(record->token) &&
+                    !Task::find(record->founder).value_or(std::nullopt)))
+      continue;
     reopened.push_back(runs.reopen(*record, std::nullopt));
     for (const ProcessId holder : holders) FARFENCE_TRY(runs.add_holder(*reopened.back(), holder));
     // These runs hold no pages, so one that has detached would seem spent.

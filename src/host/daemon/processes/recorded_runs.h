@@ -16,6 +16,6 @@ struct RecordedRun {
 Result<std::vector<RecordedRun>> recorded_runs(const std::filesystem::path& state_dir);
 
 // Fails if such a cache has no room for all the reservations, configured and running. Changes nothing.
-Result<> check_room_for_recorded_runs(const std::filesystem::path& state_dir, const CacheOptions& options);
+Result<> check_room_for_recorded_runs(const RunPlaces& places, const CacheOptions& options);
 
 }  // namespace farfence::host

@@ -3,33 +3,18 @@
 #include <openssl/crypto.h>
 
 #include <optional>
-#include <thread>
 
 #include "base/proc_files.h"
 #include "base/process.h"
 #include "base/side_thread.h"
-#include "base/time.h"
 
 namespace farfence::host {
 namespace {
 
 std::filesystem::path folder_of(int pid) { return "/proc/" + std::to_string(pid); }
 
-// In the middle of exec a process has a program, but neither arguments nor an environment.
-void await_end_of_exec(const std::filesystem::path& folder) {
-  std::error_code gone;
-  for (const Instant end = clock_now() + 100ms; clock_now() < end; std::this_thread::sleep_for(200us)) {
-    if (read_symlink(folder / "exe", gone).empty() || std::ifstream(folder / "cmdline").peek() != EOF) return;
-  }
-}
-
 std::optional<channel::RunToken> token_of(int pid) {
-  const std::filesystem::path folder = folder_of(pid);
-  std::ifstream environment(folder / "environ");
-  if (environment && environment.peek() == EOF) {
-    await_end_of_exec(folder);
-    environment = std::ifstream(folder / "environ");
-  }
+  std::ifstream environment(folder_of(pid) / "environ");
   channel::RunToken token;
   for (std::string entry; std::getline(environment, entry, '\0');) {
     if (!entry.starts_with(channel::kRunVariable)) continue;
@@ -43,10 +28,6 @@ std::optional<channel::RunToken> token_of(int pid) {
 }
 
 }  // namespace
-
-std::vector<int> processes_bearing(const channel::RunToken& token) {
-  return processes_that(all_process_ids(), [token](int pid) { return token_of(pid) == token; });
-}
 
 RunMembers find_run_members(RunMembers known) {
   std::map<int, int> parents;

@@ -7,21 +7,19 @@
 
 namespace farfence::host {
 
-// Which room on donors each run draws on. All runs of a configured reservation's name share its room, which
-// is kept while none of them lives. Used under the lock of Runs.
+// Which room on donors each run draws on: its own, and beyond that what is configured for its name. All runs
+// of the name share that, and it is kept while none of them lives. Used under the lock of Runs.
 class RunRooms {
  public:
   explicit RunRooms(Reservations& reservations) : reservations_(reservations) {}
 
-  [[nodiscard]] SharedRoom for_run(const channel::RunSpec& spec, uint32_t user) const;
+  // With nothing of its own reserved.
+  [[nodiscard]] SharedRoom open(const Name& name, uint32_t user) const;
   // For a run that an earlier daemon admitted.
   void restore(const SharedRoom& room, const channel::RunSpec& spec) const;
-  [[nodiscard]] bool is_configured(const RunRoom& room) const {
-    return reservations_.report(room).configured;
-  }
-  // A reservation that is new takes over the room that `of_living` gives, if any.
-  void configure(std::span<const StandingReservation> standing,
-                 absl::FunctionRef<SharedRoom(const StandingReservation&)> of_living);
+  // Each living run must then be assigned again.
+  void configure(std::span<const StandingReservation> standing);
+  void assign(const SharedRoom& room, const Name& name, uint32_t user) const;
 
  private:
   struct Configured {

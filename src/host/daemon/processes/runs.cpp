@@ -9,12 +9,29 @@ namespace {
 
 bool has_standing(const std::shared_ptr<Run>& run) { return run->cache->holding().standing; }
 
-uint64_t held_by(const std::shared_ptr<Run>& run) { return run->cache->holding().held; }
-
 // Only a run that outlasts exec has holders. Any other ends with its founder.
-bool is_spent(const Run& run, const StandingReservation& standing) {
-  return run.admitted && run.record.spec.outlasts_exec != 0 && !run.holders.contains(run.record.founder) &&
-         run.cache->holding().held < enough_to_own(frames_in(standing.bytes));
+Namesake as_namesake(const std::shared_ptr<Run>& run) {
+  const CacheRun::Holding holding = run->cache->holding();
+  return {.has_it = holding.standing,
+          .is_detached = run->admitted && run->record.spec.outlasts_exec != 0 &&
+                         !run->holders.contains(run->record.founder),
+          .held = holding.held,
+          .committed = run->terms.committed_extents * kExtentPages,
+          .own_reservation = holding.standing ? 0 : holding.promised};
+}
+
+// The only place that works a class out.
+channel::RunSpec with_class(channel::RunSpec spec, bool is_named_service) {
+  if (spec.run_class == channel::Class::unstated)
+    spec.run_class =
+        is_named_service || spec.is_latency_class() ? channel::Class::latency : channel::Class::batch;
+  return spec;
+}
+
+void cut_own_reservation(RunRecord& record, uint64_t bytes) {
+  if (record.spec.reserve_bytes > bytes)
+    record.asked_reserve_bytes =
+        std::max(record.asked_reserve_bytes, std::exchange(record.spec.reserve_bytes, bytes));
 }
 
 }  // namespace
@@ -22,25 +39,38 @@ bool is_spent(const Run& run, const StandingReservation& standing) {
 Result<std::shared_ptr<Run>> Runs::open(const RunRecord& record, uint64_t may_hold_bytes) {
   const std::lock_guard lock(mutex_);
   forget_ended();
-  channel::RunSpec spec = record.spec;
+  channel::RunSpec spec = with_class(record.spec, is_named_service(record));
   if (record.has_standing) spec.reserve_bytes = 0;
   auto cache = cache_.open_run(spec, {record.owner, may_hold_bytes}, clock_now());
   FARFENCE_TRY(cache);
   std::shared_ptr<Run> run = enter(record, std::move(*cache), std::nullopt);
   if (const StandingReservation* standing = standing_for(spec.name.view())) pass_on(*standing);
+  if (record.has_standing && !has_standing(run)) cut_own_reservation(run->record, 0);
   return run;
+}
+
+Result<> Runs::ask_cache(const Run& run, const channel::RunSpec& spec) const {
+  return run.cache->change(with_class(spec, record_of(run).is_named_service), clock_now());
 }
 
 Result<> Runs::grant(Run& run, const channel::RunSpec& spec) {
   const std::lock_guard lock(mutex_);
   apply(run, spec);
   if (Entry& entry = runs_.at(run.record.token); !entry.file) {
-    auto file = RunFile::create(state_dir_, entry.number, run.record);
+    auto file = RunFile::create(places_.state_dir, entry.number, run.record);
     FARFENCE_TRY(file);
     entry.file = std::move(*file);
+    if (spec.outlasts_exec != 0) FARFENCE_TRY(ties_.make(run.record.token));
   }
   rewrite(run);
   return {};
+}
+
+void Runs::forget_asked(Run& run, bool reservation, bool room) {
+  const std::lock_guard lock(mutex_);
+  if (reservation) run.record.asked_reserve_bytes = 0;
+  if (room) run.record.asked_room_bytes = 0;
+  rewrite(run);
 }
 
 std::shared_ptr<Run> Runs::reopen(const RunRecord& record, std::optional<RunFile> file) {
@@ -49,10 +79,32 @@ std::shared_ptr<Run> Runs::reopen(const RunRecord& record, std::optional<RunFile
   const Applicant applicant{
       .user = record.owner,
       .may_take_standing = record.has_standing && standing != nullptr && standing->allows(record.owner)};
-  auto run = enter(record, cache_.reopen_run(record.spec, applicant, clock_now()), std::move(file));
+  const channel::RunSpec spec = with_class(record.spec, is_named_service(record));
+  auto run = enter(record, cache_.reopen_run(spec, applicant, clock_now()), std::move(file));
+  keep_if_tied(runs_.at(record.token));
   if (rooms_) rooms_->restore(run->terms.room, record.spec);
+  run->terms.count_reserved(Reservations::Size{record.spec.reserve_room_bytes}.extents());
   run->admitted = true;
   return run;
+}
+
+void Runs::finish_restoring() {
+  cache_.finish_restoring();
+  restoring_ = false;
+}
+
+// An earlier release has recorded less, and made no ties.
+void Runs::update_records() {
+  const std::lock_guard lock(mutex_);
+  std::vector<channel::RunToken> tokens;
+  for (const auto& [token, entry] : runs_) {
+    const auto run = entry.run.lock();
+    if (!run) continue;
+    rewrite(*run);
+    if (run->record.spec.outlasts_exec != 0) std::ignore = ties_.make(token);
+    tokens.push_back(token);
+  }
+  ties_.remove_all_but(tokens);
 }
 
 std::shared_ptr<Run> Runs::enter(const RunRecord& record, std::unique_ptr<CacheRun> cache,
@@ -60,7 +112,7 @@ std::shared_ptr<Run> Runs::enter(const RunRecord& record, std::unique_ptr<CacheR
   auto run = std::make_shared<Run>();
   run->record = record;
   run->cache = std::move(cache);
-  if (rooms_) run->terms.room = rooms_->for_run(record.spec, record.owner);
+  if (rooms_) run->terms.room = rooms_->open(record.spec.name, record.owner);
   run->terms.user = terms_of(record.owner);
   run->terms.on_refusal = [this, name = record.spec.name](channel::Refusal cause, std::string_view reason) {
     refusals_.note(name.view(), cause, reason, clock_now());
@@ -74,16 +126,13 @@ std::shared_ptr<Run> Runs::enter(const RunRecord& record, std::unique_ptr<CacheR
 }
 
 void Runs::apply(Run& run, const channel::RunSpec& spec) const {
-  const bool reserved = spec.reserve_bytes != 0 || standing_for(spec.name.view()) != nullptr;
   run.record.spec = spec;
-  run.terms.latency_class =
-      spec.run_class == channel::Class::unstated ? reserved : spec.run_class == channel::Class::latency;
+  run.record.is_named_service = is_named_service(run.record);
+  if (spec.commit == channel::Commit::unstated && spec.outlasts_exec != 0 && spec.heap == channel::Heap::far)
+    run.record.spec.commit = limits_.usual_commit;
+  run.terms.latency_class = with_class(spec, run.record.is_named_service).is_latency_class();
   run.terms.compress = spec.compress != 0;
-  if (spec.commit != channel::Commit::unstated) {
-    run.terms.commit = spec.commit;
-  } else if (spec.outlasts_exec != 0 && spec.heap == channel::Heap::far) {
-    run.terms.commit = limits_.usual_commit;
-  }
+  run.terms.commit = run.record.spec.commit;
   run.terms.fetch_cap.set_rate(spec.paging_bits_per_second);
   run.terms.write_cap.set_rate(spec.paging_bits_per_second);
   run.terms.process_limit_extents = limits_.process_commit_bytes / kExtentBytes;
@@ -95,8 +144,7 @@ void Runs::rewrite(Run& run) {
   const CacheRun::Holding holding = run.cache->holding();
   run.record.has_standing = holding.standing;
   // It falls back on its own if the configured one is removed, and nobody has judged more than this.
-  if (uint64_t& own = run.record.spec.reserve_bytes; holding.standing)
-    own = std::min(own, holding.promised * kPageBytes);
+  if (holding.standing) cut_own_reservation(run.record, holding.promised * kPageBytes);
   Entry& entry = runs_.at(run.record.token);
   entry.terms = run.record.spec;
   if (entry.file) entry.file->rewrite(run.record);
@@ -114,6 +162,13 @@ void Runs::remove_holder(Run& run, ProcessId holder) {
   const std::lock_guard lock(mutex_);
   run.holders.erase(holder);
   if (const auto& file = runs_.at(run.record.token).file) file->remove_holder(holder);
+  if (run.holders.empty()) keep_if_tied(runs_.at(run.record.token));
+}
+
+// A process is a holder before it lets go of the tie, and has the tie before its parent ends.
+void Runs::keep_if_tied(Entry& entry) const {
+  const std::shared_ptr<Run> run = entry.run.lock();
+  entry.tied = ties_.is_held(run->record.token) ? run : nullptr;
 }
 
 void Runs::tend() {
@@ -125,10 +180,14 @@ void Runs::tend() {
 
 void Runs::forget_ended() {
   constexpr size_t kEndedRemembered = 1024;
+  for (auto& [token, entry] : runs_) {
+    if (entry.tied && entry.tied->holders.empty()) keep_if_tied(entry);
+  }
   std::erase_if(runs_, [&](const auto& by_token) {
     const Entry& entry = by_token.second;
     if (!entry.run.expired()) return false;
     if (entry.file) entry.file->remove();
+    ties_.remove(by_token.first);
     if (entry.terms.outlasts_exec != 0) ended_.emplace_front(by_token.first, entry.terms);
     return true;
   });
@@ -142,67 +201,83 @@ std::optional<channel::RunSpec> Runs::last_terms(const channel::RunToken& token)
   return ended == ended_.end() ? std::nullopt : std::optional(ended->second);
 }
 
+std::shared_ptr<Run> Runs::rightful_holder_of(const StandingReservation& standing) const {
+  const auto runs = namesakes_of(standing);
+  std::vector<Namesake> namesakes(runs.size());
+  std::ranges::transform(runs, namesakes.begin(), as_namesake);
+  const std::optional<size_t> index = rightful_holder(namesakes, frames_in(standing.bytes));
+  return index ? runs[*index] : nullptr;
+}
+
 void Runs::pass_on(const StandingReservation& standing) {
-  std::vector<std::shared_ptr<Run>> namesakes = oldest_first(standing.name);
-  std::erase_if(namesakes, [&](const auto& run) { return !standing.allows(run->record.owner); });
-  const auto holder = std::ranges::find_if(namesakes, has_standing);
-  if (namesakes.empty() || (holder != namesakes.end() && !is_spent(**holder, standing))) return;
-  auto heir = std::ranges::find_if(namesakes, [&](const auto& run) { return !is_spent(*run, standing); });
-  if (heir == namesakes.end()) {
-    // A service that has detached seems spent until it has grown, which may take the reservation.
-    heir = std::ranges::max_element(namesakes, {}, held_by);
-    if (holder != namesakes.end() && (heir == holder || held_by(*heir) <= 2 * held_by(*holder))) return;
+  const std::shared_ptr<Run> heir = rightful_holder_of(standing);
+  if (!heir || has_standing(heir)) return;
+  for (const auto& holder : namesakes_of(standing)) {
+    if (!has_standing(holder)) continue;
+    holder->cache->give_up_standing();
+    cut_own_reservation(holder->record, 0);
+    rewrite(*holder);
   }
-  if (holder != namesakes.end()) {
-    (*holder)->cache->give_up_standing();
-    (*holder)->record.spec.reserve_bytes = 0;
-    rewrite(**holder);
+  heir->cache->take_standing();
+  rewrite(*heir);
+}
+
+Runs::Configured Runs::holders_of(std::span<const StandingReservation> standing) const {
+  const std::lock_guard lock(mutex_);
+  Configured holders;
+  for (const StandingReservation& one : standing) {
+    if (auto run = rightful_holder_of(one)) holders.emplace(std::move(run), one.bytes);
   }
-  (*heir)->cache->take_standing();
-  rewrite(**heir);
+  return holders;
 }
 
 void Runs::configure(std::vector<StandingReservation> standing) {
+  const std::vector<std::shared_ptr<Run>> living = all();
   const std::lock_guard lock(mutex_);
   for (const StandingReservation& old : std::exchange(standing_, std::move(standing))) {
-    if (standing_for(old.name) == nullptr) cache_.set_standing(old.name, 0);
+    const StandingReservation* now = standing_for(old.name);
+    const auto is_shut_out = [&](const auto& run) {
+      return has_standing(run) && !now->allows(run->record.owner);
+    };
+    if (now == nullptr || std::ranges::any_of(namesakes_of(old), is_shut_out))
+      cache_.set_standing(old.name, 0);
+  }
+  for (const auto& run : living) {
+    const bool falls_back =
+        run->record.has_standing && !has_standing(run);  // On its own, as after a restart.
+    const bool was_service = run->terms.latency_class;
+    channel::RunSpec spec = run->record.spec;
+    if (falls_back && spec.limit_bytes != 0)
+      spec.reserve_bytes = std::min(spec.reserve_bytes, spec.limit_bytes);
+    apply(*run, spec);
+    if (falls_back || was_service != run->terms.latency_class)
+      std::ignore = run->cache->change(with_class(spec, run->record.is_named_service), clock_now());
   }
   for (const StandingReservation& one : standing_) {
-    const auto namesakes = oldest_first(one.name);
-    const auto holder = std::ranges::find_if(namesakes, has_standing);
-    if (holder != namesakes.end() && !one.allows((*holder)->record.owner)) cache_.set_standing(one.name, 0);
     cache_.set_standing(one.name, one.bytes);
     pass_on(one);
   }
-  configure_rooms();
-  for (const auto& [token, entry] : runs_) {
-    const auto run = entry.run.lock();
-    if (!run) continue;
-    channel::RunSpec spec = run->record.spec;
-    if (run->record.has_standing && !has_standing(run)) {  // It falls back on its own, as after a restart.
-      if (spec.limit_bytes != 0) spec.reserve_bytes = std::min(spec.reserve_bytes, spec.limit_bytes);
-      std::ignore = run->cache->change(spec, clock_now());
-    }
-    if (rooms_ && rooms_->is_configured(*run->terms.room)) spec.reserve_room_bytes = 0;
-    apply(*run, spec);
-    rewrite(*run);
-  }
+  for (const auto& run : living) rewrite(*run);
 }
 
 void Runs::keep_room_on_donors(Reservations& reservations) {
-  const std::lock_guard lock(mutex_);
   rooms_.emplace(reservations);
   configure_rooms();
 }
 
 void Runs::configure_rooms() {
-  if (!rooms_) return;
-  rooms_->configure(standing_, [&](const StandingReservation& standing) -> SharedRoom {
-    for (const auto& run : oldest_first(standing.name)) {
-      if (standing.allows(run->record.owner)) return run->terms.room;
-    }
-    return nullptr;
-  });
+  const std::lock_guard lock(mutex_);
+  rooms_->configure(standing_);
+  for (const auto& [token, entry] : runs_) {
+    if (const auto run = entry.run.lock())
+      rooms_->assign(run->terms.room, run->record.spec.name, run->record.owner);
+  }
+}
+
+bool Runs::is_named_service(const RunRecord& record) const {
+  const StandingReservation* standing = standing_for(record.spec.name.view());
+  return record.is_named_service || record.has_standing ||
+         (standing != nullptr && standing->allows(record.owner));
 }
 
 const StandingReservation* Runs::standing_for(std::string_view name) const {
@@ -213,8 +288,10 @@ const StandingReservation* Runs::standing_for(std::string_view name) const {
 bool Runs::is_standing_free(std::string_view name) const {
   const StandingReservation* standing = standing_for(name);
   const std::lock_guard lock(mutex_);
-  return standing != nullptr && std::ranges::all_of(oldest_first(name), [&](const auto& run) {
-           return is_spent(*run, *standing) || !standing->allows(run->record.owner);
+  return standing != nullptr && std::ranges::all_of(namesakes_of(*standing), [&](const auto& run) {
+           const Namesake namesake = as_namesake(run);
+           return may_be_leftover(namesake, frames_in(standing->bytes)) ||
+                  namesake.own_reservation > frames_in(standing->bytes);
          });
 }
 
@@ -242,19 +319,20 @@ std::vector<std::shared_ptr<Run>> Runs::all() const {
   return found;
 }
 
-std::vector<std::shared_ptr<Run>> Runs::oldest_first(std::string_view name) const {
+std::vector<std::shared_ptr<Run>> Runs::namesakes_of(const StandingReservation& standing) const {
   std::vector<std::shared_ptr<Run>> found;
   for (const auto& [token, entry] : runs_) {
-    if (auto run = entry.run.lock(); run && run->record.spec.name.view() == name)
+    if (auto run = entry.run.lock();
+        run && run->record.spec.name.view() == standing.name && standing.allows(run->record.owner))
       found.push_back(std::move(run));
   }
   std::ranges::sort(found, {}, [&](const auto& run) { return runs_.at(run->record.token).number; });
   return found;
 }
 
-channel::RunSpec Runs::spec_of(const Run& run) const {
+RunRecord Runs::record_of(const Run& run) const {
   const std::lock_guard lock(mutex_);
-  return run.record.spec;
+  return run.record;
 }
 
 }  // namespace farfence::host

@@ -6,11 +6,13 @@
 #include <mutex>
 #include <set>
 
+#include "host/daemon/processes/namesakes.h"
 #include "host/daemon/processes/run_rooms.h"
 #include "host/daemon/refusal_log.h"
 #include "host/paging/context.h"
 #include "host/state/losses.h"
 #include "host/state/run_file.h"
+#include "host/state/run_ties.h"
 
 namespace farfence::host {
 
@@ -29,6 +31,24 @@ struct Run {
 // It keeps the whole run open.
 inline std::shared_ptr<CacheRun> cache_of(const std::shared_ptr<Run>& run) { return {run, run->cache.get()}; }
 
+// The processes of runs, as Admission needs them. Safe for any thread.
+class RunProcesses {
+ public:
+  virtual ~RunProcesses() = default;
+
+  // Keeps a run that outlasts exec open for as long as the process lives.
+  virtual Result<> hold_run(int pid, std::shared_ptr<Run> run) = 0;
+  // Whether some process may have ended whose frames and run are still held.
+  [[nodiscard]] virtual bool has_ends_to_tend() const = 0;
+  // Those that are paged. The first has most of the cache, reserved or held.
+  [[nodiscard]] virtual std::vector<int> pids_of(const Run& run) const = 0;
+};
+
+struct RunPlaces {
+  std::filesystem::path state_dir;
+  std::filesystem::path socket;
+};
+
 struct RunLimits {
   uint64_t process_commit_bytes = 0;
   uint64_t user_commit_bytes = 0;
@@ -36,15 +56,13 @@ struct RunLimits {
 };
 
 // The runs on this host, and their records. It judges nobody: Admission does. Safe for any thread.
-//
-// A configured reservation belongs to the oldest run of its name, until that ends or is *spent*: its founder
-// has ended, and what lingers makes no real use of the cache.
 class Runs {
  public:
-  Runs(Cache& cache, std::filesystem::path state_dir, RunLimits limits,
-       std::vector<StandingReservation> standing, LossRecord& losses)
+  Runs(Cache& cache, RunPlaces places, RunLimits limits, std::vector<StandingReservation> standing,
+       LossRecord& losses)
       : cache_(cache),
-        state_dir_(std::move(state_dir)),
+        places_(std::move(places)),
+        ties_(places_.socket),
         limits_(limits),
         standing_(std::move(standing)),
         losses_(losses) {}
@@ -54,45 +72,56 @@ class Runs {
 
   // A run that is not yet admitted. Its reservation is being gathered.
   Result<std::shared_ptr<Run>> open(const RunRecord& record, uint64_t may_hold_bytes);
+  // Has the cache gather what these terms need.
+  Result<> ask_cache(const Run& run, const channel::RunSpec& spec) const;
   // Puts terms in force that the cache has granted, and records them. That admits a new run.
   Result<> grant(Run& run, const channel::RunSpec& spec);
+  // What `set` has stated takes the place of what the run once asked for.
+  void forget_asked(Run& run, bool reservation, bool room);
 
   // A run that an earlier daemon admitted. It gets as much of its reservation as the cache has room for, so
   // those with a configured one go first, and then the oldest. Without a file, nothing is written.
   std::shared_ptr<Run> reopen(const RunRecord& record, std::optional<RunFile> file);
   // Until then no record is removed, so a daemon that fails to start leaves them all.
-  void finish_restoring() {
-    cache_.finish_restoring();
-    restoring_ = false;
-  }
+  void finish_restoring();
+  // Records what the new daemon has made of them.
+  void update_records();
 
   // False if the process holds the run already.
   Result<bool> add_holder(Run& run, ProcessId holder);
+  // After the last, the run stays open for as long as some process is tied to it.
   void remove_holder(Run& run, ProcessId holder);
+  [[nodiscard]] bool is_tied(const channel::RunToken& token) const { return ties_.is_held(token); }
 
   // Removes the records of ended runs, and passes configured reservations on.
   void tend();
 
-  // Replaces the configured reservations. Only Admission calls this and the next two, under a lock of its
-  // own.
+  // Replaces the configured reservations. Only Admission calls these, under a lock of its own.
   void configure(std::vector<StandingReservation> standing);
+  // Their room on donors changes only now, so that runs can first reserve what they had of it.
+  void configure_rooms();
+  // The size of the configured reservation that each run would have, if any.
+  using Configured = std::map<std::shared_ptr<Run>, uint64_t>;
+  [[nodiscard]] Configured holders_of(std::span<const StandingReservation> standing) const;
   [[nodiscard]] const StandingReservation* standing_for(std::string_view name) const;
   // Whether a new run of that name would get a configured reservation.
   [[nodiscard]] bool is_standing_free(std::string_view name) const;
 
   [[nodiscard]] std::shared_ptr<Run> find(const channel::RunToken& token) const;
   [[nodiscard]] std::vector<std::shared_ptr<Run>> all() const;
-  [[nodiscard]] channel::RunSpec spec_of(const Run& run) const;
-  // A child of posix_spawn may attach only after the rest of its run has ended, with the terms that the run
-  // began with. These are the ones that it ended with.
+  [[nodiscard]] RunRecord record_of(const Run& run) const;
+  [[nodiscard]] channel::RunSpec spec_of(const Run& run) const { return record_of(run).spec; }
+  // A process that is not tied to its run may attach after that has ended, with the terms that the run began
+  // with. These are the ones that it ended with.
   [[nodiscard]] std::optional<channel::RunSpec> last_terms(const channel::RunToken& token);
-  [[nodiscard]] const std::filesystem::path& state_dir() const { return state_dir_; }
+  [[nodiscard]] const RunPlaces& places() const { return places_; }
   [[nodiscard]] RefusalLog& refusals() { return refusals_; }
   [[nodiscard]] const Losses& losses() const { return losses_; }
 
  private:
   struct Entry {
     std::weak_ptr<Run> run;
+    std::shared_ptr<Run> tied;  // The same, from its last holder's end until its tie is free.
     uint64_t number = 0;
     std::optional<RunFile> file;
     channel::RunSpec terms;  // As last recorded.
@@ -104,14 +133,19 @@ class Runs {
   void apply(Run& run, const channel::RunSpec& spec) const;
   void rewrite(Run& run);
   void forget_ended();
-  void configure_rooms();
+  void keep_if_tied(Entry& entry) const;
   void pass_on(const StandingReservation& standing);
-  [[nodiscard]] std::vector<std::shared_ptr<Run>> oldest_first(std::string_view name) const;
+  // Null if none is to have it.
+  [[nodiscard]] std::shared_ptr<Run> rightful_holder_of(const StandingReservation& standing) const;
+  // Those that may have it, oldest first.
+  [[nodiscard]] std::vector<std::shared_ptr<Run>> namesakes_of(const StandingReservation& standing) const;
+  [[nodiscard]] bool is_named_service(const RunRecord& record) const;
   [[nodiscard]] std::shared_ptr<UserTerms> terms_of(uint32_t user) const;
 
   Cache& cache_;
   std::optional<RunRooms> rooms_;
-  const std::filesystem::path state_dir_;
+  const RunPlaces places_;
+  const RunTies ties_;
   const RunLimits limits_;
   std::vector<StandingReservation> standing_;
   RefusalLog refusals_;

@@ -12,10 +12,7 @@ void Charge::review() {
   context_.channel.statistics.committed_pages = context_.map.count_committed() * kExtentPages;
 }
 
-void Charge::add(int64_t extents) {
-  context_.run.committed_extents += extents;
-  context_.run.user->committed_extents += extents;
-}
+void Charge::add(int64_t extents) { context_.run.count_committed(extents); }
 
 Result<> Charge::check_limits(uint64_t for_child) const {
   const RunTerms& run = context_.run;
@@ -27,7 +24,10 @@ Result<> Charge::check_limits(uint64_t for_child) const {
     return past("the run's --commit-limit", run.run_limit_extents);
   if (context_.map.count_committed() + expected_ > run.process_limit_extents)
     return past("the host's process-commit-limit", run.process_limit_extents);
-  if (run.user->committed_extents + for_child > run.user->limit_extents)
+  // Reserved room was judged when it was granted.
+  if (run.would_pass_users_limit(for_child) &&
+      run.committed_extents + for_child >
+          context_.fleet.reservations.assured(*run.room, context_.map.wanted()))
     return past("the host's user-commit-limit", run.user->limit_extents);
   return {};
 }
