@@ -105,6 +105,7 @@ add_library(farfence_host STATIC
   daemon/processes/run_rooms.cpp
   daemon/processes/runs.cpp
   daemon/processes/served_process.cpp
+  daemon/processes/sockets.cpp
   daemon/processes/unserved_arenas.cpp
   daemon/processes/tender.cpp
   daemon/refusal_log.cpp
@@ -119,6 +120,8 @@ add_library(farfence_host STATIC
   state/succession.cpp)
 target_link_libraries(farfence_host PUBLIC farfence_pager farfence_members farfence_net absl::strings)
 farfence_unit_test(refusal_log_test SOURCES daemon/refusal_log_test.cpp LIBRARIES farfence_host)
+farfence_unit_test(admission_test SOURCES daemon/processes/admission_test.cpp daemon/processes/namesakes_test.cpp
+  LIBRARIES farfence_host)
 farfence_unit_test(ended_counts_test SOURCES daemon/processes/ended_counts_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(memory_cgroups_test SOURCES daemon/processes/memory_cgroups_test.cpp daemon/processes/owners_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(spin_allowance_test SOURCES daemon/arena/crowding_test.cpp daemon/arena/spin_allowance_test.cpp LIBRARIES farfence_host)

@@ -1,13 +1,18 @@
 """A service keeps its run's terms when its first process ends, however small it still is."""
 
 import json
+import os
+import shlex
+import shutil
+import signal
+import sys
 
 import pytest
 
 from actors import Actor
 from fleets import holds_within
-from local_cluster import wait_until
-from runs import start_host, terms_of
+from local_cluster import BUILD, wait_until
+from runs import SHELL, ask, restart_host, shell, start_host, terms_of
 from tenants import assert_comes_to
 
 
@@ -37,6 +42,42 @@ def test_a_run_lasts_though_its_service_detaches_while_the_daemon_is_down(rig):
     assert start_host(rig) is None
     service.do("fill 32")
     assert terms_of(rig, "service")[:2] == (16, 20), "the run went back to its first terms"
+
+
+CLOSER = "import os; os.closerange(3, 1 << 20); print(os.getpid(), flush=True); os.read(0, 1)"
+# Each prints its pid, and waits.
+ORPHANS = {
+    "closes every descriptor": shlex.join([sys.executable, "-S", "-c", CLOSER]),
+    "replaces itself": "env " * 200 + "sh -c 'echo $$; read line'",
+    "is static": f"sh -c 'echo $$; exec {BUILD}/tests/programs/static_sweeper 1 >/dev/null'",
+}
+
+
+@pytest.mark.parametrize("habit, nobody", [*((habit, False) for habit in ORPHANS), ("replaces itself", True)])
+def test_a_run_lasts_just_as_long_as_an_orphan_that(rig, habit, nobody):
+    script = shell(rig, "service", nobody, reserve="40M", attach="late")
+    pid = int(ask(script, f"exec 3<&0; {ORPHANS[habit]} <&3 & exit"))
+    script.wait()
+    restart_host(rig)
+    assert not rig.partitions() and rig.run(["true"], reserve="40M", check=False).returncode == 125
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: has_ended(rig, "service") and not os.listdir(f"{rig.socket()}.runs"), what="the run to end")
+
+
+def test_a_program_finds_no_descriptor_of_farfences(rig):
+    listed = rig.run(["sh", "-c", "ls /proc/self/fd; true"], attach="late").stdout
+    assert listed.split() == ["0", "1", "2", "3"]
+
+
+def test_a_process_that_has_outlived_its_run_goes_on_without_the_reservation(rig):
+    """As one of 0.6.0's library may, which is not tied to its run."""
+    script = shell(rig, "service", reserve="40M", attach="late")
+    shutil.rmtree(f"{rig.socket()}.runs")
+    assert ask(script, f"exec 3<&0; {shlex.join(SHELL)} <&3 & exit") == "ready"
+    wait_until(lambda: has_ended(rig, "service"))
+    shell(rig, "neighbour", reserve="40M")
+    assert ask(script, shlex.join([sys.executable, "-c", "print(len(b'x' * (32 << 20)) >> 20)"])) == "32"
+    wait_until(lambda: "outlived its run" in rig.logs()["host0"])
 
 
 def test_a_detached_service_keeps_its_configured_reservation_from_a_younger_namesake(make_rig):

@@ -110,6 +110,25 @@ def test_so_does_a_launcher_that_has_another_thread_if_the_service_is_named(rig,
     assert reserved_mib(rig, graph) == 40
 
 
+@pytest.mark.parametrize("launchers_orders", [
+    ["serve"],
+    pytest.param(["serve", "listen"], marks=pytest.mark.known_bug("launcher-is-taken-for-the-service", shows="to own")),
+], ids=["alone", "as its launcher does"])
+def test_or_if_the_service_listens(rig, launchers_orders):
+    graph = start_through_launcher(rig, *launchers_orders)
+    assert graph.do("listen") == 0
+    wait_until(lambda: reserved_mib(rig, graph) == 40, 3 if "listen" in launchers_orders else 30, what="it to own it")
+    assert_comes_to(graph.mib, 40)
+    restart_host(rig)
+    assert reserved_mib(rig, graph) == 40
+
+
+def test_a_service_that_listens_stays_the_owner_though_its_helper_does_too(rig):
+    graph = Tenant(rig, "service", "fill 18", "serve", "listen", reserve="40M")
+    graph.do(f"shell echo 0; exec {TENANT}", "listen", "fill 64", "serve")
+    assert_keeps(lambda: reserved_mib(rig, graph.process), 40, seconds=1.5)
+
+
 @pytest.mark.at_once
 def test_a_service_that_waits_for_a_large_helper_in_one_thread_stays_the_owner(rig):
     graph = Tenant(rig, "service", "fill 18", "serve", reserve="40M")

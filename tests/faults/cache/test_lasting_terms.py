@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from actors import Actor
 from cache.test_live_settings import cache_mib, set_host
 from fleets import holds_within
@@ -26,8 +24,17 @@ def test_a_change_outlasts_an_edit_of_the_file_that_came_before_it(rig):
     restart_host(rig, cache=None)
     config.write_text('[host]\ncache = "72M"\n')
     set_host(rig, "--cache", "128M")
+    set_host(rig, "--reserve", "graph=8M")
     restart_host(rig)
     assert cache_mib(rig) == 128, "the change was undone"
+
+
+def test_set_host_tells_of_a_run_that_cannot_fall_back_on_its_own_reservation(make_rig):
+    rig = make_rig(reservations="graph=16M")
+    Actor(rig, "graph", "pid", reserve="48M")
+    Actor(rig, "neighbour", "pid", reserve="32M")
+    assert "'graph' cannot have its own --reserve of 48 MiB" in set_host(rig, "--unreserve", "graph").stderr
+    assert terms_of(rig, "graph")[0] == 16
 
 
 def test_a_run_falls_back_on_its_own_larger_reservation(make_rig):

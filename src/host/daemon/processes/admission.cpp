@@ -242,6 +242,7 @@ Result<Admission::Remarks> Admission::change_cache(Cache& cache,
 }
 
 Admission::Remarks Admission::restore_own_terms() {
+  runs_.tend();
   Remarks remarks;
   for (const auto& run : runs_.all()) {
     if (run->admitted) restore_own_terms(*run, remarks);

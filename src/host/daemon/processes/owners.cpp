@@ -5,6 +5,7 @@
 
 #include "base/proc_files.h"
 #include "base/side_thread.h"
+#include "host/daemon/processes/sockets.h"
 
 namespace farfence::host {
 namespace {
@@ -23,6 +24,11 @@ bool only_waits_for_children(const ClientRecord& client) {
     ++waiting;
   }
   return waiting != 0 && !gone;
+}
+
+bool leaves_serving_to_a_rival(const CacheRun::Ownership& ownership) {
+  return !ownership.rivals.empty() && reach_of(ownership.owner) == Reach::none &&
+         std::ranges::count(ownership.rivals, Reach::listening, reach_of) != 0;
 }
 
 std::vector<std::string> words_without_directories(std::string_view text) {
@@ -70,7 +76,8 @@ Instant Owners::tick(Instant now) {
     std::set<int>& helpers = helpers_[ownership.owner] = std::move(known[ownership.owner]);
     const size_t before = helpers.size();
     helpers.insert(ownership.rivals.begin(), ownership.rivals.end());
-    if (helpers.size() != before && only_waits_for_children((*owner)->origin().replicas->record.client))
+    if ((helpers.size() != before && only_waits_for_children((*owner)->origin().replicas->record.client)) ||
+        leaves_serving_to_a_rival(ownership))
       run->cache->let_own({ownership.owner}, false);
     std::erase_if(helpers,
                   [&](int pid) { return std::ranges::count(family, pid, &ServedProcess::pid) == 0; });
