@@ -119,7 +119,16 @@ tl::expected<std::shared_ptr<Run>, Refused> Admission::open(RunRecord record) {
                       std::max(standing->copies, kLeastCopies), format_size(standing->room_bytes)));
     }
   }
-  record.has_standing = standing != nullptr && runs_.is_standing_free(standing->name);
+  using enum Runs::Prospect;
+  const Runs::Prospect prospect = standing != nullptr ? runs_.prospect_of(*standing) : none;
+  auto run = open_with(record, prospect == at_once ? standing->bytes : 0);
+  // What its last run has left behind must not keep a configured service from starting.
+  return run || prospect != once_it_grows ? run : open_with(record, standing->bytes);
+}
+
+tl::expected<std::shared_ptr<Run>, Refused> Admission::open_with(RunRecord record,
+                                                                 uint64_t configured_bytes) {
+  record.has_standing = configured_bytes != 0;
   std::shared_ptr<Run> predecessor;
   for (const auto& run : runs_.all()) {
     if (record.has_standing && run->cache->holding().standing && runs_.spec_of(*run).name == record.spec.name)
@@ -128,7 +137,7 @@ tl::expected<std::shared_ptr<Run>, Refused> Admission::open(RunRecord record) {
   FARFENCE_TRY(check({.user = record.owner,
                       .pid = record.founder.pid,
                       .spec = record.spec,
-                      .configured_bytes = record.has_standing ? standing->bytes : 0,
+                      .configured_bytes = configured_bytes,
                       .predecessor = predecessor.get()}));
   return runs_.open(record, left_to(record.owner, nullptr) - kept_bytes(record.spec, record.has_standing))
       .map_error(as(Refusal::reservation));

@@ -53,6 +53,7 @@ class Admission {
 
   tl::expected<std::shared_ptr<Run>, Refused> found(RunRecord record, int pid);
   tl::expected<std::shared_ptr<Run>, Refused> open(RunRecord record);
+  tl::expected<std::shared_ptr<Run>, Refused> open_with(RunRecord record, uint64_t configured_bytes);
   Verdict complete(const std::shared_ptr<Run>& run);
   // Under the run's turn.
   Result<> amend(Run& run, const Change& change);

@@ -150,9 +150,8 @@ class AdmissionTest : public testing::TestWithParam<int> {
     const StandingReservation configured = configured_for(run);
     run.spec.commit = settings_.limits.usual_commit;
     run.spec.copies = std::max(run.spec.copies, configured.copies);
-    run.least_bytes = daemon_->runs.find(run.token)->cache->holding().standing
-                          ? std::min(run.spec.reserve_bytes, configured.bytes)
-                          : run.spec.reserve_bytes;
+    const bool is_configured = daemon_->runs.find(run.token)->cache->holding().standing;
+    run.least_bytes = std::min(run.spec.reserve_bytes, is_configured ? configured.bytes : UINT64_MAX);
     living_.push_back(std::move(run));
   }
 
@@ -197,6 +196,7 @@ class AdmissionTest : public testing::TestWithParam<int> {
 
   void end(Promise& run) {
     const channel::RunToken token = run.token;
+    commit(run, -run.committed);
     daemon_->end_founder(token);
     std::erase_if(living_, [&](const Promise& one) { return one.token == token; });
   }
@@ -302,7 +302,7 @@ class AdmissionTest : public testing::TestWithParam<int> {
 
  private:
   Dice dice_{static_cast<uint64_t>(GetParam())};
-  const fs::path folder_ = fs::path(testing::TempDir()) / fmt::format("admission-test-{}", getpid());
+  const fs::path folder_ = fs::path("/dev/shm") / fmt::format("admission-test-{}", getpid());
   const RunPlaces places_{folder_, folder_ / "socket"};
   std::unique_ptr<HostRecord> record_ = std::make_unique<HostRecord>();
   HostSettings settings_;

@@ -29,12 +29,14 @@ bool may_be_leftover(const Namesake& run, uint64_t reservation) {
 std::optional<size_t> rightful_holder(std::span<const Namesake> oldest_first, uint64_t reservation) {
   const auto holder = std::ranges::find_if(oldest_first, &Namesake::has_it);
   const bool is_vacant = holder == oldest_first.end();
-  if (!is_vacant && is_large(*holder, reservation)) return holder - oldest_first.begin();
+  if (!is_vacant &&
+      (is_large(*holder, reservation) || (!holder->is_detached && holder->own_reservation != 0)))
+    return holder - oldest_first.begin();
   const Namesake* best = nullptr;
   for (const Namesake& run : oldest_first) {
-    // It gives its own up neither for less, nor for one that it may have to hand back.
-    if (run.own_reservation > (is_vacant || is_large(run, reservation) ? reservation : 0)) continue;
     const bool is_doubtful = may_be_leftover(run, reservation);
+    // It gives its own up neither for less, nor for one that it may have to hand back.
+    if (!run.has_it && run.own_reservation > (is_doubtful && !is_vacant ? 0 : reservation)) continue;
     if (best == nullptr || is_large(run, reservation) ||
         (is_doubtful ? outweighs(run, *best) : !outweighs(*best, run)))
       best = &run;

@@ -2,8 +2,8 @@
 //
 // That is the oldest. But one whose first process has ended, and which is small, may be a service that has
 // detached, or only a child that an ended service has left behind. Size alone tells them apart, so such a run
-// goes before a younger one only while it is the larger. A run that makes real use of the reservation keeps
-// it.
+// goes before a younger one only while it is the larger. Any other run that has the reservation keeps it, if
+// it makes real use of it or has it in place of its own.
 #pragma once
 
 #include <cstdint>
@@ -18,7 +18,7 @@ struct Namesake {
   bool is_detached = false;
   uint64_t held = 0;
   uint64_t committed = 0;
-  uint64_t own_reservation = 0;  // That it would give up for the configured one.
+  uint64_t own_reservation = 0;  // Which the configured one stands in for, or would.
 };
 
 // An index, unless all are better off as they are.

@@ -84,8 +84,7 @@ void run_side_by_side(size_t count, const std::function<void(size_t)>& task) {
     while (helpers.size() + 1 < std::min<size_t>(count, usable_cores()) && next < count) {
       require_room_for_thread();
       helpers.emplace_back([&] {
-        begin_thread("restorer");
-        work();
+        if (begin_thread("restorer")) work();
       });
     }
   } catch (const std::system_error& error) {

@@ -49,7 +49,7 @@ Result<> check_room_for_recorded_runs(const RunPlaces& places, const CacheOption
       continue;
     reopened.push_back(runs.reopen(*record, std::nullopt));
     for (const ProcessId holder : holders) FARFENCE_TRY(runs.add_holder(*reopened.back(), holder));
-    // These runs hold no pages, so one that has detached would seem spent.
+    // These runs hold no pages, so one that has detached would seem a leftover.
     if (record->has_standing) FARFENCE_TRY(runs.add_holder(*reopened.back(), record->founder));
   }
   runs.finish_restoring();

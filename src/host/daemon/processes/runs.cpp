@@ -17,7 +17,7 @@ Namesake as_namesake(const std::shared_ptr<Run>& run) {
                          !run->holders.contains(run->record.founder),
           .held = holding.held,
           .committed = run->terms.committed_extents * kExtentPages,
-          .own_reservation = holding.standing ? 0 : holding.promised};
+          .own_reservation = holding.standing ? frames_in(run->record.spec.reserve_bytes) : holding.promised};
 }
 
 // The only place that works a class out.
@@ -285,14 +285,16 @@ const StandingReservation* Runs::standing_for(std::string_view name) const {
   return standing == standing_.end() ? nullptr : &*standing;
 }
 
-bool Runs::is_standing_free(std::string_view name) const {
-  const StandingReservation* standing = standing_for(name);
+Runs::Prospect Runs::prospect_of(const StandingReservation& standing) const {
+  const uint64_t frames = frames_in(standing.bytes);
   const std::lock_guard lock(mutex_);
-  return standing != nullptr && std::ranges::all_of(namesakes_of(*standing), [&](const auto& run) {
-           const Namesake namesake = as_namesake(run);
-           return may_be_leftover(namesake, frames_in(standing->bytes)) ||
-                  namesake.own_reservation > frames_in(standing->bytes);
-         });
+  std::vector<Namesake> namesakes;
+  std::ranges::transform(namesakes_of(standing), std::back_inserter(namesakes), as_namesake);
+  const bool has_rival =
+      !std::ranges::all_of(namesakes, [&](const Namesake& run) { return may_be_leftover(run, frames); });
+  namesakes.emplace_back();
+  if (rightful_holder(namesakes, frames) == namesakes.size() - 1) return Prospect::at_once;
+  return has_rival ? Prospect::none : Prospect::once_it_grows;
 }
 
 std::shared_ptr<UserTerms> Runs::terms_of(uint32_t user) const {

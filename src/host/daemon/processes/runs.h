@@ -104,8 +104,9 @@ class Runs {
   using Configured = std::map<std::shared_ptr<Run>, uint64_t>;
   [[nodiscard]] Configured holders_of(std::span<const StandingReservation> standing) const;
   [[nodiscard]] const StandingReservation* standing_for(std::string_view name) const;
-  // Whether a new run of that name would get a configured reservation.
-  [[nodiscard]] bool is_standing_free(std::string_view name) const;
+  // Whether a new run of its name would get it.
+  enum class Prospect { none, once_it_grows, at_once };
+  [[nodiscard]] Prospect prospect_of(const StandingReservation& standing) const;
 
   [[nodiscard]] std::shared_ptr<Run> find(const channel::RunToken& token) const;
   [[nodiscard]] std::vector<std::shared_ptr<Run>> all() const;
