@@ -9,6 +9,7 @@
 #include "host/fleet/process_groups.h"
 #include "host/fleet/reservations.h"
 #include "host/fleet/room_claim.h"
+#include "host/fleet/wants.h"
 
 namespace farfence::host {
 
@@ -19,6 +20,19 @@ struct DonorReport {
   size_t copies = 0;
   Duration round_trip{};
   Instant heard{};  // When the last heartbeat that it answered left.
+};
+
+// Of one process's extents, or of a host's.
+struct ExtentSums {
+  ExtentSums& operator+=(const ExtentSums& more);
+  bool operator==(const ExtentSums&) const = default;
+
+  int64_t committed = 0;
+  int64_t single = 0;
+  int64_t unchecked = 0;
+  int64_t thirds = 0;  // For the rest, see ThirdCopies.
+  int64_t missing_thirds = 0;
+  int64_t out_of_reach = 0;
 };
 
 // The donors as this host knows them. Each part has one job, and this carries their messages to and from the
@@ -35,6 +49,7 @@ class Fleet {
   HostRoom room{state_};
   Reservations reservations{state_, room};
   Placer placer{state_, watch, copies};
+  Wants wants{state_, watch};
   Balancer balancer{state_, copies, repairs};
   Discovery discovery{state_, watch, copies, room};
 
@@ -88,9 +103,9 @@ class Fleet {
   void count_single(int64_t change) { state_.single_extents += change; }
   void count_unchecked(int64_t change) { state_.unchecked_extents += change; }
   ThirdCopies& thirds() { return state_.thirds; }
+  [[nodiscard]] ExtentSums sums() const;
 
   wire::Version next_version() { return ++state_.record.last_version; }
-  [[nodiscard]] wire::CopyId last_copy() const { return state_.record.last_copy; }
   [[nodiscard]] uint64_t last_fork() const { return state_.record.last_fork; }
   uint64_t next_fork() { return ++state_.record.last_fork; }
 

@@ -45,8 +45,9 @@ using CopyOfExtent = std::pair<Extent, wire::CopyId>;
 using DonorSet = std::array<DonorIndex, kMaxCopies>;
 
 struct ExtentTotals {
+  bool operator==(const ExtentTotals&) const = default;
+
   uint64_t committed = 0;
-  uint64_t shared = 0;
   uint64_t single_copy = 0;    // Committed, and not safe.
   uint64_t sourceless = 0;     // Those of them with no complete copy up. Any absent donor may have a stray.
   uint64_t unchecked = 0;      // With such a copy on a donor that is up.
@@ -95,16 +96,13 @@ class ExtentMap {
   void draw_on(SharedRoom room);
   [[nodiscard]] const SharedRoom& run_room() const { return run_room_; }
   [[nodiscard]] bool committed(Extent extent) const { return states()[extent].committed; }
-  // A committed extent either has room for writes, or is shared: see Relatives.
-  [[nodiscard]] bool has_room(Extent extent) const { return committed(extent) && !states()[extent].shared; }
-  [[nodiscard]] bool shared(Extent extent) const { return states()[extent].shared; }
-  void set_shared_since(Extent extent, uint64_t fork);
   [[nodiscard]] uint64_t count_committed() const { return totals_.committed; }
-  [[nodiscard]] uint64_t count_with_room() const { return totals_.committed - totals_.shared; }
-  // Tells the fleet of extents that take room. The map does so itself for those that are not shared.
-  void count_room(int64_t extents);
   [[nodiscard]] bool written(Extent extent) const { return record_.extents[extent].written; }
   [[nodiscard]] ExtentTotals totals() const;
+  // Works out afresh what this map adds to the fleet's sums. Nothing if its own totals have gone astray.
+  [[nodiscard]] std::optional<ExtentSums> recount() const;
+  // Whether some committed extent has a copy on no donor at all, not even on one that is away.
+  [[nodiscard]] bool has_homeless_extent() const;
   void open(Extent extent);
   void commit(Extent extent);
   void close(Extent extent);  // Its versions must be zero, or all be set again before it is used.
@@ -145,6 +143,10 @@ class ExtentMap {
   // their domains. They must be complete. False if that has to wait until they have been checked and read
   // back.
   bool keep_only(Extent extent, const Copies& kept);
+  // Likewise, for one copy of three.
+  bool give_up_third(Extent extent, wire::CopyId id, const Copies& kept) {
+    return give_up_once_proven(extent, {*find(extent, id)}, kept);
+  }
 
   // A clone is `unchecked` if its original is.
   void add(Extent extent, CopyRef copy, bool unchecked = false);
@@ -191,7 +193,6 @@ class ExtentMap {
   // An extent's part in the totals.
   struct Exposure {
     bool committed;
-    bool shared;
     bool single;
     bool sourceless;
     bool unchecked;
@@ -209,7 +210,6 @@ class ExtentMap {
     Exposure exposure;
     std::array<CopyRef, 2> best;  // To read, and any that is as good. Accessed atomically.
     bool committed;
-    bool shared;
     bool changed;
     bool has_new_stray;
     bool makes_do;
@@ -234,7 +234,9 @@ class ExtentMap {
   [[nodiscard]] Exposure exposure_of(Extent extent) const;
   [[nodiscard]] DonorSet donors_of(Extent extent) const;
   [[nodiscard]] DonorSet holders_of(Extent extent) const;
+  static void add_to(ExtentTotals& totals, const Exposure& exposure, int sign);
   void count(const Exposure& exposure, int sign);
+  void count_room(int64_t extents);
   [[nodiscard]] bool may_have_lost_pages(Extent extent, const DonorView& was, const DonorView& is) const;
   [[nodiscard]] bool may_share_pages(Extent extent, uint64_t ticket) const;
   void doubt(Extent extent, wire::CopyId id);
@@ -243,6 +245,7 @@ class ExtentMap {
   void enter(Extent extent, const Copy& copy);
   CopyRef vacate(Extent extent, wire::CopyId id);
   void give_up(Extent extent, CopyRef copy, const Copies& kept);
+  bool give_up_once_proven(Extent extent, const Copies& rest, const Copies& kept);
   bool give_up_stranded(Extent extent);
   void set_forgery(Extent extent, size_t slot, Forgery forgery);
   void rely_on_all(Extent extent);
@@ -250,7 +253,6 @@ class ExtentMap {
   PartitionRecord& record_;
   Fleet& fleet_;
   SharedRoom run_room_;
-  int64_t room_counted_ = 0;
   ProcessGroups groups_ = fleet_.groups_for(record_);
   Mapping states_ = Mapping::zeroed(sizeof(State) * kArenaExtents);
   absl::btree_set<Extent> open_;

@@ -23,6 +23,7 @@ constexpr Duration kStopAfter = 2s;
 constexpr Duration kPatienceWithPins = 50ms;
 // By then a thread that does need the page has stopped spinning, and faults in earnest.
 constexpr Duration kLifeOfGuess = 1ms;
+constexpr Duration kPatienceWithFork = 100ms;  // See Holds::fork_yields.
 
 }  // namespace
 
@@ -46,7 +47,7 @@ bool Faults::try_plain(const Fault& fault, Errands& errands, Instant now) {
   // A hold outlasts the change of a `foreign` bit, so it is looked at first.
   if (context_.channel.holds.stop(page, write) || context_.channel.foreign.test(page) ||
       context_.discarding.contains(page) || is_dubious(fault) ||
-      (write && (context_.short_of_replicas || !context_.has_room(page)))) {
+      (write && (context_.short_of_replicas || !context_.committed(page)))) {
     return false;
   }
   const PageWord word = context_.table.word(page);
@@ -179,10 +180,15 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
   // The evictor itself writes to a page that a fork has shared, to make it movable. Calls wait for that.
   if (fault.protection && context_.table.state(page) == PageState::moving)
     return context_.space.unprotect({page, 1});
+  channel::Holds& holds = context_.channel.holds;
+  if ((fault.write || fault.protection) && holds.forking && holds.fork_yields) {
+    if (fault.kept_until(now) < kPatienceWithFork) return false;
+    holds.forking = false;
+  }
   if (leave_to_process(fault)) return true;  // Later, as a hold outlasts the `foreign` bit that it clears.
   if (context_.discarding.contains(page) || !context_.drops.versions_hold()) return false;
   if (is_dubious(fault) && !stale_faults_.came_back(page, context_.revision_of_use())) return true;
-  if ((fault.write || fault.protection) && !context_.has_room(page) &&
+  if ((fault.write || fault.protection) && !context_.committed(page) &&
       (context_.in_use(page) || context_.table.state(page) != PageState::absent))
     return serve_without_room(fault, now);
   switch (const PageState state = context_.table.state(page)) {
@@ -191,11 +197,7 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
     case PageState::loading:
       return serve_loading(fault, now);
     case PageState::outbox:
-      // A job that took each page back before it was written would never give up a frame.
-      if (!context_.run.latency_class && context_.giving_way() && context_.fork == ForkStage::none &&
-          !eviction_.short_of_replicas())
-        return false;
-      return serve_from_outbox(fault);
+      return eviction_.admits_recall(now) && serve_from_outbox(fault);
     case PageState::installing:
       // Zeros wake their waiters, whether or not they can be mapped.
       return !fault.protection && context_.table.version(page) == 0;
@@ -207,9 +209,10 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
   }
 }
 
-// A thread that has long waited may have left by a signal, so it is woken first.
+// A nudge may be a read's, so it takes no room. A thread that has long waited may have left by a signal, so
+// it is woken first.
 bool Faults::serve_without_room(const Fault& fault, Instant now) {
-  if (room_.await(fault.page, now) || fault.hinted || fault.nudged) return false;
+  if (fault.nudged || room_.await(fault, now)) return false;
   return !long_waits_.came_back(fault.page, /*revision=*/0) || room_.fail(fault, now);
 }
 
@@ -379,6 +382,7 @@ bool Faults::find_frame(bool write, Instant now) {
       !(write && eviction_.short_of_replicas())) {
     const Overdraft reach = incurable ? Overdraft::beyond_cache : Overdraft::within_cache;
     if (context_.frames.overdraw(kOverdraftStep, for_good ? Overdraft::for_pins : reach)) {
+      context_.forfeited = 0;
       if (eviction_.short_of_replicas()) overdrawn_by_reads_ += kOverdraftStep;
       if (context_.free_frames() != 0) return true;
     }
@@ -404,7 +408,7 @@ void Faults::judge_pins(Instant now) {
 }
 
 void Faults::consult_policy(const Fault& fault, Absence absence, Instant now) {
-  if (fault.write && absence != Absence::remote) room_.look_ahead_of(fault.page);
+  if (fault.write && !fault.nudged && absence != Absence::remote) room_.look_ahead_of(fault.page);
   ahead_.clear();
   context_.policy.on_absent(fault.page, absence, fault.write, now, ahead_);
   context_.review_scanning();
