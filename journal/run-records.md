@@ -23,7 +23,7 @@ A lowered `user-reserve-limit` binds only later admissions.
 ## Who has a configured reservation
 
 The oldest run of the name has it. "Until it ends" was not enough, because a forgotten child keeps a run open for good. "Until its first process ends" was too much, because services detach.
-So a run gives it up to a namesake once its first process has ended and the rest hold less than would make an owner. A detached service that is still that small can lose it to a namesake, and gets it back when that ends.
+So a run gives it up to a namesake once its first process has ended and the rest hold less than would make an owner. A detached service that was still that small could lose it to a namesake, until [the rule was refined](lasting-terms.md#which-namesake).
 
 The escrow moves with it, so no neighbour is asked for frames. The reservation passes at once to a newcomer, and otherwise within the controller's tick of 50 ms.
 

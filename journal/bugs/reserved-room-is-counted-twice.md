@@ -1,4 +1,4 @@
-# What a run has committed counts twice against its reserved room (open)
+# What a run has committed counts twice against its reserved room
 
 **Found by** a model, in 0.6.0.
 
@@ -6,9 +6,11 @@
 
 A run that has 288 MiB is refused `set --reserve-room 320M`, with 108 MiB left in the fleet.
 
-**Cause,** read from the code and not confirmed. `Snapshot::clone` adds the child's room to `RunRoom::used`, while the fork's `RoomClaim` still has it in `claimed`. And `Reservations::judge` judges the whole new figure, where only its unused part would be set aside.
+**Cause.** `Snapshot::clone` adds the child's room to `RunRoom::used`, while the fork's `RoomClaim` still has it in `claimed`. And `Reservations::judge` judges the whole new figure, where only its unused part would be set aside.
 
-**Tests,** expected to fail:
+**Fix.** A claim shrinks as its extents are committed, in a fork and in an allocation. `Reservations::judge` works out what the host would keep free with the new figure, by the function that says what it keeps now, and judges the difference.
+
+**Tests.**
 
 - `test_a_run_has_its_room_while_one_of_its_processes_forks` in `tests/faults/repair/test_room_of_runs.py`
 - `test_a_run_can_reserve_room_that_it_has_mostly_committed` in `tests/faults/repair/test_room_of_runs.py`

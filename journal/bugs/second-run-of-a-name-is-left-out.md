@@ -1,4 +1,4 @@
-# The second run of a configured name lacks some of its terms (open)
+# The second run of a configured name lacks some of its terms
 
 **Found by** a model, in 0.6.0.
 
@@ -6,9 +6,11 @@
 
 If two namesakes are running when `set-host` gives their name room, the younger is refused that room, even after the older has ended.
 
-**Cause,** read from the code and not confirmed. `Runs::apply` makes every run of the name a service, but the ledger's `latency` asks for a reservation, which only the oldest has. `Runs::configure_rooms` takes over only the oldest run's `RunRoom`.
+**Cause.** `Runs::apply` makes every run of the name a service, but the ledger's `latency` asks for a reservation, which only the oldest has. `Runs::configure_rooms` takes over only the oldest run's `RunRoom`.
 
-**Tests,** expected to fail:
+**Fix.** One function works out the class, and the ledger is told the result. A configured room is an object of its own, on which every run of the name draws from the moment that it exists. See [the design](../lasting-terms.md).
+
+**Tests.**
 
 - `test_the_second_run_of_a_configured_service_waits_for_no_turn` in `tests/faults/cache/test_lasting_terms.py`
 - `test_all_running_namesakes_share_room_that_is_configured_for_them` in `tests/faults/repair/test_room_of_runs.py`
