@@ -51,7 +51,9 @@ struct Context : PartitionParts {
         table(replicas, channel),
         sealer(replicas.record.key, replicas.record.sealing()) {}
 
-  [[nodiscard]] uint64_t free_frames() const { return minus_or_zero(frames.allowance(), table.held()); }
+  [[nodiscard]] uint64_t free_frames() const {
+    return minus_or_zero(allowance_but_for(forfeited), table.held());
+  }
   [[nodiscard]] uint64_t allowance_but_for(uint64_t spare) const {
     return std::max(frames.allowance(), spare) - spare;
   }
@@ -87,7 +89,6 @@ struct Context : PartitionParts {
   [[nodiscard]] uint64_t revision_of_use() const {
     return map.revision() + (channel.commits_on_touch ? channel.mailbox.asked.load() : 0);
   }
-  [[nodiscard]] bool has_room(Page page) const { return page < kArenaPages && map.has_room(extent_of(page)); }
   // The first from `extent` on that is open or has frames, or `end` if none comes before it.
   [[nodiscard]] Extent next_occupied(Extent extent, Extent end) const {
     const auto open = map.open_extents().lower_bound(extent);
@@ -111,7 +112,7 @@ struct Context : PartitionParts {
   }
 
   // Whether the page may be mapped writable, or lose its protection, before a thread is seen to write it.
-  [[nodiscard]] bool may_dirty(Page page) const { return is_writable(page) && has_room(page); }
+  [[nodiscard]] bool may_dirty(Page page) const { return is_writable(page) && committed(page); }
   [[nodiscard]] bool is_writable(Page page) const {
     return channel.writable.test(page) && !channel.holds.stop(page, /*write=*/true);
   }
@@ -171,6 +172,7 @@ struct Context : PartitionParts {
   RightOfWay right_of_way;
   WriteHabits habits;
   FrameUsage usage;
+  uint64_t forfeited = 0;  // Frames that go back to the cache as they come free. See Eviction::follow_quota.
   MissTimes miss_times;
   // The only copy of some page is here, and a child may lack it. So the present fork gets no other snapshot.
   bool sole_copy_under_fork = false;

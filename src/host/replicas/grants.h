@@ -15,18 +15,14 @@ class Grants {
 
   // Adds a copy in another domain than its `partners`, on a donor of the fleet's choosing.
   channel::Refusal add_copy(Extent extent, const Copies& partners, Ceiling ceiling, Instant now);
-  // The same for an extent that can do without it, so only on a sound donor.
+  // It fills in what the request says of the extent's other copies.
+  channel::Refusal place(Extent extent, const Copies& partners, PlacementRequest request, Instant now);
+  // For an extent that can do without it, so only on a sound donor.
   channel::Refusal add_spare_copy(Extent extent, const Copies& partners, Ceiling ceiling, Instant now);
   channel::Refusal add_moved_copy(Extent extent, const Copies& partners, const Move& move, Instant now);
   void add_copy_on(Extent extent, DonorIndex donor, Ceiling ceiling);
   // Adds a copy that starts as a snapshot of another process's copy, on the same donor.
   void add_clone(Extent extent, const Copy& original, Ceiling ceiling);
-  // The same, but both become read-only, and it takes no room.
-  void add_shared_clone(Extent extent, const Copy& original);
-  // Whether a read-only copy has been given room of its own. Asks for that until there is an answer, which
-  // stands until `begin_parting`.
-  std::optional<bool> part(Extent extent, const Copy& copy, Ceiling ceiling);
-  void begin_parting();
   // Asks again for a copy that was granted. That is all the audit that an unwritten extent needs.
   void confirm(Extent extent, const Copy& copy, Ceiling ceiling);
 
@@ -47,16 +43,14 @@ class Grants {
     Instant due{};
     Sendings sendings;
     bool put_off = false;
+    bool despite_drain = false;
   };
 
-  channel::Refusal place(Extent extent, const Copies& partners, PlacementRequest request, Instant now);
   void ask(Extent extent, CopyRef copy, Ceiling ceiling, const Copy& original = {});
 
   ExtentMap& map_;
   Fleet& fleet_;
   std::map<wire::CopyId, Pending> pending_;
-  std::map<wire::CopyId, bool> parted_;
-  uint16_t parting_ = 0;
   Instant due_ = kNever;
   wire::CopyId next_ = 0;  // To look at. Zero between passes.
   bool held_back_ = false;

@@ -12,7 +12,7 @@ namespace farfence::host {
 class Calls {
  public:
   Calls(Context& context, Loader& loader, Outbox& outbox, Eviction& eviction, const Repair& repair,
-        Charge& charge, Relatives& relatives, WriteRoom& room);
+        Charge& charge, WriteRoom& room);
   Calls(const Calls&) = delete;
 
   // Takes up a new call, if there is one. From then on no fault sees a range that is being discarded.
@@ -38,8 +38,7 @@ class Calls {
     // A long range is done in slices. The pages before this one are finished, and it is empty between two.
     PageRange slice;
     PageRange unflushed;
-    std::vector<Extent> missing;  // Of a commit, as are the next three.
-    std::vector<Extent> shared;
+    std::vector<Extent> missing;  // Of a commit, as are the next two.
     size_t backed = 0;
     std::optional<channel::Refusal> refusal;
     uint64_t value = 0;  // Of the answer.
@@ -52,6 +51,8 @@ class Calls {
   using Verdict = std::optional<channel::Refusal>;
 
   Verdict carry_out(Call& call, Outgoing& outgoing, Instant now);
+  bool awaits_ends(Call& call, Instant now) const;
+  static bool tries_again(Call& call, channel::Refusal refusal, Instant now);
   Verdict commit(Call& call, Instant now);
   Verdict try_commit(Call& call, Instant now);
   Verdict unback(Call& call);
@@ -59,8 +60,8 @@ class Calls {
   Verdict flush(Call& call);
   Verdict take_in(PageRange pages);
   channel::Refusal look_before_fork(Call& call, Instant now);
-  [[nodiscard]] bool is_worth_tidying() const;
   Verdict begin_fork(Call& call, Outgoing& outgoing, Instant now);
+  Verdict try_fork(Call& call, Outgoing& outgoing, Instant now);
   [[nodiscard]] PageRange next_slice(const Call& call) const;
   Verdict end_slice(Call& call);
   // Nothing while some page is in a call. Otherwise whether any is still mapped.
@@ -79,7 +80,6 @@ class Calls {
   Eviction& eviction_;
   const Repair& repair_;
   Charge& charge_;
-  Relatives& relatives_;
   WriteRoom& room_;
   std::optional<Call> call_;
   Backoff backoff_{1ms};
@@ -87,10 +87,11 @@ class Calls {
   // After a step that has run out of that. It is kNever until the next tells when that step ended.
   std::optional<Instant> resting_until_;
   std::optional<Commitment> commitment_;
-  std::optional<RepairWait> repair_wait_;  // Kept from one fork_look to the next.
+  std::optional<RepairWait> repair_wait_;  // Kept from one call of a fork to the next.
   Instant fork_waits_since_ = kNever;
   Instant looked_at_{};
   std::optional<Snapshot> snapshot_;
+  bool fork_was_granted_ = context_.channel.holds.forking;  // And has not ended.
 };
 
 }  // namespace farfence::host

@@ -12,31 +12,36 @@ constexpr Extent kBehindForEachAhead = 4;
 constexpr size_t kMostRemembered = 1024;
 constexpr Duration kRestAfterRefusal = 100ms;
 constexpr Duration kSparingFor = 1s;
-constexpr Duration kPatienceOfParent = 1s;
 // A write that waits is looked at far more often. So it has gone, or this daemon was paused.
 constexpr Duration kNeedLasts = 1s;
 
 }  // namespace
 
-bool WriteRoom::await(Page page, Instant now) {
-  const auto [entry, is_new] = needs_.try_emplace(extent_of(page));
+bool WriteRoom::await(const Fault& fault, Instant now) {
+  const auto [entry, is_new] = needs_.try_emplace(extent_of(fault.page));
   Need& need = entry->second;
   if (is_new || now - need.looked_at > kNeedLasts) {
     need = {.since = now};
     news_ = true;
-    if (!context_.committed(page)) look_ahead_of(page);
+    look_ahead_of(fault.page);
   }
   need.looked_at = now;
-  return !need.hopeless;
+  if (fault.hinted) return true;
+  Write& write = writes_[{fault.thread, fault.page}];
+  if (now - write.looked_at > kNeedLasts) write = {};
+  write.since = std::min(write.since, now);
+  write.looked_at = now;
+  return !need.hopeless || need.asked_at < write.since + kLeastWait;
 }
 
 bool WriteRoom::fail(const Fault& fault, Instant now) {
   if (signalled_) return false;
-  Need& need = needs_.at(extent_of(fault.page));
-  need.hopeless = false;  // The program may free something, so the next failure needs another refusal.
-  need.ask_at = now + kSparingFor / 2;
+  const Need& need = needs_.at(extent_of(fault.page));
+  given_up_[extent_of(fault.page)] |= need.in_outage;
+  Write& write = writes_.at({fault.thread, fault.page});
+  write.since = kNever;
   const std::string reason = "cannot write to more memory: " + need.cause;
-  if (fault.page == failed_.page && fault.thread == failed_.thread && need.since < failed_at_) {
+  if (std::exchange(write.signalled, true)) {
     context_.kill_notice.give(reason, now);  // It blocks or ignores the signal, or is in a system call.
     return true;
   }
@@ -48,8 +53,11 @@ bool WriteRoom::fail(const Fault& fault, Instant now) {
   notice.untold = signalled_ = news_ = true;
   context_.surroundings.ring_evictor();
   failed_ = fault;
-  failed_at_ = now;
   return true;
+}
+
+void WriteRoom::forget(Extent first, Extent end) {
+  if (first < end) given_up_.erase(given_up_.lower_bound(first), given_up_.lower_bound(end));
 }
 
 void WriteRoom::look_ahead_of(Page page) {
@@ -57,7 +65,8 @@ void WriteRoom::look_ahead_of(Page page) {
   if (context_.run.commit != channel::Commit::touch || std::exchange(looked_ahead_of_, extent) == extent)
     return;
   const auto is_filled = [&](Extent other) {
-    return context_.map.has_room(other) && (context_.table.holds_any(other) || context_.table.written(other));
+    return context_.map.committed(other) &&
+           (context_.table.holds_any(other) || context_.table.written(other));
   };
   Extent behind = 0;
   while (behind < std::min(extent, kMostAtOnce * kBehindForEachAhead) && is_filled(extent - behind - 1))
@@ -65,7 +74,7 @@ void WriteRoom::look_ahead_of(Page page) {
   const Extent lead = (behind + 1) / kBehindForEachAhead;
   const Extent end = std::min(extent + 1 + lead, kArenaExtents);
   Extent next = extent + 1;
-  while (next < end && context_.map.has_room(next)) ++next;
+  while (next < end && context_.map.committed(next)) ++next;
   if (next - (extent + 1) > lead / 2) return;
   for (; next < end && context_.channel.writable.test(first_page_of(next)); ++next) {
     if (!context_.map.committed(next)) news_ |= ahead_.insert(next).second;
@@ -73,13 +82,14 @@ void WriteRoom::look_ahead_of(Page page) {
 }
 
 bool WriteRoom::lacks_room(Extent extent) const {
-  return context_.channel.on_touch.test(extent) && !context_.map.has_room(extent);
+  return context_.channel.on_touch.test(extent) && !context_.map.committed(extent);
 }
 
 Instant WriteRoom::step(Instant now) {
   std::erase_if(needs_, [&](const auto& entry) {
     return now - entry.second.looked_at > kNeedLasts || !lacks_room(entry.first);
   });
+  std::erase_if(writes_, [&](const auto& entry) { return now - entry.second.looked_at > kNeedLasts; });
   if (signalled_ && !context_.channel.refused_write.untold) {
     signalled_ = false;
     context_.space.wake({failed_.page, 1});
@@ -93,7 +103,8 @@ void WriteRoom::begin(Instant now) {
   if (busy()) return;
   choose(now);
   if (!busy()) return;
-  charge_.expect(relatives_.cost_of(asked_));
+  asked_at_ = now;
+  charge_.expect(asked_.size());
   if (const Result<> allowed = charge_.check_limits(); !allowed)
     return end(Refusal::limit, allowed.error(), now);
   step(now);
@@ -115,31 +126,29 @@ void WriteRoom::choose(Instant now) {
   }
   std::erase_if(asked_, [&](Extent extent) { return !lacks_room(extent); });
   std::ranges::sort(asked_);
-  std::ranges::copy_if(asked_, std::back_inserter(fresh_),
-                       [&](Extent extent) { return !context_.map.shared(extent); });
 }
 
 std::optional<Refusal> WriteRoom::ask(Instant now) {
-  if (!commitment_) {
-    if (const auto verdict = relatives_.part(asked_, now); verdict != Refusal::none || fresh_.empty())
-      return verdict;
-    commitment_.emplace(context_.map, context_.replicas.grants, context_.fleet, fresh_, charge_.claim());
-  }
+  if (!commitment_)
+    commitment_.emplace(context_.map, context_.replicas.grants, context_.fleet, asked_, charge_.claim());
   // At every step, since a call may have released them meanwhile.
-  return back_extents(context_.replicas.record, fresh_) ? commitment_->step(now) : Refusal::host;
+  return back_extents(context_.replicas.record, asked_) ? commitment_->step(now) : Refusal::host;
 }
 
 void WriteRoom::end(Refusal verdict, const std::string& cause, Instant now) {
   commitment_.reset();
-  for (const Extent extent : std::exchange(fresh_, {})) {
+  for (const Extent extent : asked_) {
+    if (verdict == Refusal::none) given_up_.erase(extent);
     if (verdict != Refusal::none || !context_.channel.on_touch.test(extent)) {
       release(extent);
     } else if (!needs_.contains(extent)) {
+      context_.table.forget_changes(extent);
       granted_ahead_.push_back(extent);
       if (granted_ahead_.size() > kMostRemembered) granted_ahead_.pop_front();
     }
   }
   std::erase_if(needs_, [&](const auto& entry) { return !lacks_room(entry.first); });
+  std::erase_if(writes_, [&](const auto& entry) { return !lacks_room(extent_of(entry.first.second)); });
   if (verdict != Refusal::none) {
     sparing_until_ = now + kSparingFor;
     const auto entry = asked_.size() == 1 ? needs_.find(asked_.front()) : needs_.end();
@@ -156,39 +165,32 @@ void WriteRoom::end(Refusal verdict, const std::string& cause, Instant now) {
 }
 
 void WriteRoom::note_refusal(Extent extent, Need& need, Instant now) {
-  need.ask_at = now + kRestAfterRefusal;
-  if (need.refusal == Refusal::replicas) {
-    need.hopeless = now - need.since >= kPatienceWithOutage;
-    return;
-  }
-  if (need.refusal == Refusal::capacity) need.awaits_moves |= ask_for_moves(extent);
-  if (need.refusal == Refusal::capacity && context_.fleet.room.is_short_by_an_outage() &&
-      now - need.since < kPatienceWithOutage - kPatience) {
-    need.refused_since = kNever;
-    need.hopeless = false;
-    return;
-  }
-  need.refused_since = std::min(need.refused_since, now);
-  const Duration patience_of_parent = need.awaits_moves ? kPatience : kPatienceOfParent;
-  if (now - need.refused_since >= patience_of_parent && relatives_.reclaim(extent)) {
-    if (context_.run.on_refusal)
-      context_.run.on_refusal(need.refusal, "cannot keep a child's memory apart: " + need.cause);
-    need.refused_since = now;
-  }
-  need.hopeless = now - need.refused_since >= kPatience;
-}
-
-bool WriteRoom::ask_for_moves(Extent extent) {
   Fleet& fleet = context_.fleet;
-  const size_t copies = context_.map.shared(extent) ? 1 : context_.map.wanted();  // Those part one by one.
-  return fleet.balancer.spread_room(fleet.room.ceiling_if_even(charge_.claim()), copies);
+  need.asked_at = asked_at_;
+  need.ask_at = now + kRestAfterRefusal;
+  need.in_outage = need.refusal == Refusal::replicas;
+  if (need.refusal == Refusal::capacity) {
+    std::ignore =
+        fleet.balancer.spread_room(fleet.room.ceiling_if_even(charge_.claim()), context_.map.wanted());
+    need.in_outage = fleet.room.is_short_by_an_outage();
+  }
+  if (const auto earlier = given_up_.find(extent);
+      earlier != given_up_.end() && (earlier->second || !need.in_outage)) {
+    need.hopeless = true;
+  } else if (need.refusal == Refusal::replicas) {
+    need.hopeless = now - need.since >= kPatienceWithOutage;
+  } else {
+    const bool awaits_return = need.in_outage && now - need.since < kPatienceWithOutage - kPatience;
+    need.refused_since = awaits_return ? kNever : std::min(need.refused_since, now);
+    need.hopeless = need.refused_since <= now - kPatience;
+  }
 }
 
-// Returns whether there was any.
 bool WriteRoom::give_back_unused() {
   bool any = false;
   for (const Extent extent : std::exchange(granted_ahead_, {})) {
-    if (!context_.map.has_room(extent) || context_.table.holds_any(extent) || context_.table.written(extent))
+    if (!context_.map.committed(extent) || context_.table.holds_any(extent) ||
+        context_.table.may_have_changed(extent))
       continue;
     release(extent);
     any = true;
