@@ -1,6 +1,7 @@
 #include "donor/rescuer.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/dice.h"
 
@@ -80,17 +81,25 @@ bool Rescuer::begin_survey(Instant now) {
 void Rescuer::end_round(Instant now) {
   std::erase_if(doubts_, [&](const auto& entry) { return entry.second.offered < round_began_; });
   round_began_ = now;
-  last_unplaced_ = std::exchange(unplaced_, {});
+  std::erase_if(unplaced_, [](const auto& entry) { return entry.second.in_this_round == 0; });
+  for (auto& [lack, count] : unplaced_) count = {.in_the_last = count.in_this_round};
   surveyed_ = {};
   survey_.reset();
 }
 
-// Of the donors in other failure domains.
-wire::Wanted Rescuer::wanted_of_each() const {
-  wire::Wanted most;
-  for (const wire::Need need : wire::kNeeds) most[need] = std::max(unplaced_[need], last_unplaced_[need]);
-  const auto would_do = [&](const auto& entry) { return entry.second.domain != domain_; };
-  return most.divided_among(std::max<ptrdiff_t>(std::ranges::count_if(peers_, would_do), 1));
+// Each is divided among the donors that would do for it.
+wire::Wanted Rescuer::wanted_of(const Peer& peer, Instant now) const {
+  wire::Wanted total;
+  for (const auto& [lack, count] : unplaced_) {
+    const auto would_do = [&, &served = lack.second](const Peer& other) {
+      return !served.contains(other.domain) && other.unanswered_since > now - wire::kDonorDownAfter;
+    };
+    if (!would_do(peer)) continue;
+    wire::Wanted wanted;
+    wanted[lack.first] = std::max(count.in_this_round, count.in_the_last);
+    total += wanted.divided_among(std::ranges::count_if(peers_ | std::views::values, would_do));
+  }
+  return total;
 }
 
 // Returns whether an answer is still to be waited for.
@@ -99,7 +108,6 @@ bool Rescuer::ask_peers(Instant now, Sender& sender) {
       .kind = wire::Kind::survey, .count = static_cast<uint16_t>(survey_->own.size()), .id = survey_id()};
   std::vector<uint64_t> tickets(survey_->own.size());
   std::ranges::transform(survey_->own, tickets.begin(), &Holding::ticket);
-  const wire::Wanted wanted = wanted_of_each();
   // A peer's silence counts only while it is being asked.
   const bool was_asking = now - std::exchange(asked_at_, now) < wire::kDonorDownAfter;
   bool waiting = false;
@@ -109,7 +117,7 @@ bool Rescuer::ask_peers(Instant now, Sender& sender) {
     peer.unanswered_since = was_asking ? std::min(peer.unanswered_since, now) : now;
     waiting |= now - peer.unanswered_since < wire::kDonorDownAfter;
     writer_.clear().put(header).put(survey_->host).put_all<uint64_t>(tickets);
-    writer_.put(peer.domain != domain_ ? wanted : wire::Wanted());
+    writer_.put(wanted_of(peer, now));
     sender.send(address, Traffic::bulk, writer_.bytes(), {});
   }
   return waiting;
@@ -234,8 +242,9 @@ std::optional<Address> Rescuer::seek_taker(const Holding& own, std::span<const H
   seed += doubt.takers_tried;
   if (!none_to_fill) ++doubt.takers_tried;  // This one gets a single offer.
   const std::optional<Address> taker = choose_taker(seed, others, served);
+  const bool is_second = !is_third && served.size() < kLeastCopies;
   if (!taker && none_to_fill)
-    ++unplaced_[is_third || served.size() >= kLeastCopies ? wire::Need::further : wire::Need::second];
+    ++unplaced_[{is_second ? wire::Need::second : wire::Need::further, served}].in_this_round;
   return taker;
 }
 

@@ -55,6 +55,11 @@ class Rescuer {
     Instant offered;
     uint64_t takers_tried = 0;
   };
+  // Rescues for which no donor has had room.
+  struct Unplaced {
+    uint64_t in_this_round = 0;
+    uint64_t in_the_last = 0;
+  };
   struct PlannedOffer {
     wire::Holding own;
     Address to;
@@ -64,7 +69,7 @@ class Rescuer {
 
   bool begin_survey(Instant now);
   void end_round(Instant now);
-  [[nodiscard]] wire::Wanted wanted_of_each() const;
+  [[nodiscard]] wire::Wanted wanted_of(const Peer& peer, Instant now) const;
   bool ask_peers(Instant now, Sender& sender);
   [[nodiscard]] wire::HostState host_state(Instant now) const;
   void conclude(Instant now);
@@ -93,8 +98,7 @@ class Rescuer {
   std::deque<PlannedOffer> offers_;  // That follow from it.
   std::map<Address, Peer> peers_;
   std::map<CopyKey, Doubt> doubts_;
-  wire::Wanted unplaced_;       // The rescues for which no donor has had room in this round,
-  wire::Wanted last_unplaced_;  // and in the last.
+  std::map<std::pair<wire::Need, Domains>, Unplaced> unplaced_;  // By the domains that have the pages.
   Instant asked_at_{};
   Instant due_{};
   wire::Writer writer_;

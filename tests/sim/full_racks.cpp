@@ -67,6 +67,18 @@ void take_room_away(World& world, Mischief& mischief) {
   FARFENCE_CHECK(donor.store()->resize(donor.plan().capacity_extents));
 }
 
+// The rest of the fleet would not have admitted so much, so the lost memory may get no new place.
+void lose_one_for_good_and_then_all(World& world, Mischief& mischief) {
+  fill(world);
+  mischief.destroy(world.donors.back(), /*for_good=*/true);
+  world.stage.schedule.run_for(2 * kTimeToNotice);
+  mischief.forget_dead_donor();
+  for (HostNode& host : world.hosts) mischief.kill_daemon(host, 1ms);  // The next know only the rest.
+  world.stage.schedule.run_for(kTimeToNotice);
+  for (DonorNode& donor : world.donors) mischief.destroy(donor, /*for_good=*/false);
+  world.stir(100);
+}
+
 }  // namespace
 
 void upset_full_racks(World& world, Mischief& mischief) {
@@ -81,6 +93,7 @@ void upset_full_racks(World& world, Mischief& mischief) {
       require(process.beyond_saving.none(), "two copies: {} lost pages with one rack", process.name);
     });
   }
+  if (stage.dice.chance(0.15)) lose_one_for_good_and_then_all(world, mischief);
 }
 
 }  // namespace farfence::sim

@@ -179,6 +179,14 @@ void Mischief::switch_off(DonorNode& donor) {
   world_.promises.check_everything();
 }
 
+void Mischief::forget_dead_donor() {
+  for (const HostNode& host : world_.hosts) host.daemon()->fleet.copies.forget_unknown_donors();
+  if (dead_ == nullptr) return;
+  for (const HostNode& host : world_.hosts)
+    host.daemon()->fleet.discovery.forget(dead_->name(), dead_->address());
+  for (DonorNode& donor : world_.donors) donor.forget(*dead_);
+}
+
 void Mischief::mark_damaged(const DonorNode& donor) {
   Promises::DonorSet& damaged = world_.promises.damaged;
   if (damaged.any() && !damaged[donor.plan().id]) stage_.note(donor.name(), "two donors are damaged at once");

@@ -31,6 +31,8 @@ class Mischief {
   // Ends the damage once the hosts say that they have made it good, and checks that they are right.
   void review_damage();
   [[nodiscard]] bool is_over() const { return under_way_ == 0; }
+  // Until an operator does, pages that it alone might hold are waited for.
+  void forget_dead_donor();
   // Null if there is none.
   [[nodiscard]] DonorNode* dead_donor() const { return dead_; }
 

@@ -207,7 +207,7 @@ class Scenario {
       if (world_.has_forger) return programs_idle() && world_.promises.hosts_claim_two_copies();
       mischief_.review_damage();
       for (DonorNode& donor : world_.donors) donor.forget_earlier_boots();
-      if (some_page_is_lost()) forget_dead_donor();
+      if (some_page_is_lost()) mischief_.forget_dead_donor();
       return programs_idle() && world_.promises.damaged.none() && world_.promises.hosts_claim_recovery() &&
              std::ranges::none_of(world_.donors, &DonorNode::knows_an_earlier_boot);
     };
@@ -237,16 +237,6 @@ class Scenario {
       process.has_exited = true;
     });
     return true;
-  }
-
-  // Until an operator says so, pages that it alone might hold are waited for.
-  void forget_dead_donor() {
-    for (const HostNode& host : world_.hosts) host.daemon()->fleet.copies.forget_unknown_donors();
-    const DonorNode* dead = mischief_.dead_donor();
-    if (dead == nullptr) return;
-    for (const HostNode& host : world_.hosts)
-      host.daemon()->fleet.discovery.forget(dead->name(), dead->address());
-    for (DonorNode& donor : world_.donors) donor.forget(*dead);
   }
 
   void read_everything() {

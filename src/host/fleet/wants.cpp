@@ -67,6 +67,14 @@ Need Wants::first_unmet(size_t donor, size_t copies_leaving) const {
   return view.committed_extents > room ? Need::further : Need::none;
 }
 
+// Every host makes room at once, and none sees the others' moves until they have ended. So each takes it that
+// they do as much, in proportion to their copies there.
+size_t Wants::leaving_from(size_t donor) const {
+  const LastWord& word = state_.words[donor];
+  const size_t own = donors_[donor].leaving.size();
+  return own + (own * word.others_copies / std::max(word.own_copies, 1U));
+}
+
 void Wants::tick(Instant now) {
   const uint64_t revision = state_.revision;
   lacks_changed_ |= std::exchange(revision_, revision) != revision;
@@ -100,7 +108,7 @@ Shortfalls Wants::shortfalls() {
     const DonorView& donor = state_.view[index];
     if (may_make_room(donor) && has_room_for(donor, Need::further))
       found.domains_with_room.insert(donor.domain);
-    const Need need = first_unmet(index, donors_[index].leaving.size());
+    const Need need = first_unmet(index, leaving_from(index));
     if (need == Need::none) continue;
     found.for_a_second |= need < Need::further;
     found.donors.insert(index);
@@ -114,7 +122,7 @@ Shortfalls Wants::shortfalls() {
 std::optional<Summons> Wants::summons_from(DonorIndex donor) {
   const std::lock_guard lock(state_.mutex);
   bring_view_up_to_date();
-  const Need need = first_unmet(donor, donors_[donor].leaving.size());
+  const Need need = first_unmet(donor, leaving_from(donor));
   if (need == Need::none) return std::nullopt;
   const bool for_a_second = need < Need::further;
   return Summons{for_a_second, for_a_second || state_.view[donor].fill() > 1 ? Need::further : Need::none};

@@ -65,6 +65,7 @@ class Wants {
 
   void bring_view_up_to_date();
   [[nodiscard]] wire::Need first_unmet(size_t donor, size_t copies_leaving) const;
+  [[nodiscard]] size_t leaving_from(size_t donor) const;
 
   FleetState& state_;
   DonorWatch& watch_;

@@ -429,17 +429,18 @@ void Repair::find_detour(Extent extent, wire::CopyId stranded, Instant now) {
   add_detour(extent, source, /*in_reach_only=*/false, now);
 }
 
-// A path that crawls is left only for one that is not known to. A move can take its time.
+// A path that crawls is left only for one that is not known to. An extent does that just once, since the
+// source may be to blame, and a second sync would only halve its pace. A move can take its time.
 void Repair::go_around(Extent extent, const Sync& sync, wire::CopyId crawling_source, Instant now) {
-  const auto source = std::ranges::find(sync.question.sources, crawling_source, &Copy::id);
-  const Copy& target = *map_.find(extent, sync.request.copy);
-  if (source == sync.question.sources.end() || !source->complete || target.failed_pulls != 0 ||
+  const auto* source = std::ranges::find(sync.question.sources, crawling_source, &Copy::id);
+  if (source == sync.question.sources.end() || !source->complete || map_.view()[source->donor()].avoided() ||
       map_.whole(extent))
     return;
   fleet_.placer.note_cut(source->donor(), sync.donor(), now);
-  if (add_detour(extent, *source, /*in_reach_only=*/true, now) &&
-      map_.find(extent, sync.request.copy) != nullptr)
-    map_.count_failed_pull(extent, sync.request.copy);
+  if (std::ranges::any_of(map_.copies(extent), &Copy::failed_pulls)) return;
+  const wire::CopyId target = sync.request.copy;
+  if (add_detour(extent, *source, /*in_reach_only=*/true, now) && map_.find(extent, target) != nullptr)
+    map_.count_failed_pull(extent, target);
 }
 
 bool Repair::add_detour(Extent extent, const Copy& source, bool in_reach_only, Instant now) {
