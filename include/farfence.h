@@ -61,9 +61,9 @@ typedef struct farfence_options {
 
 /* Joins the host daemon, and returns once the reservation is in hand. `options` may be NULL.
  * A process has one attachment, which lasts until it exits. If it already has one, this succeeds and
- * `options` is ignored, as it is under a `farfence run` that makes the heap far or states any of these
- * options itself. A message then names each option that was replaced. Outside a run it installs a seccomp
- * filter that children inherit: see library.md. */
+ * `options` is ignored, as it is under a `farfence run` that makes the heap far or states terms of its
+ * own. A message then names each option that was replaced. Outside a run it installs a seccomp filter that
+ * children inherit. library.md has the details of both. */
 #define farfence_attach(...) farfence_attach_sized(__VA_ARGS__, sizeof(farfence_options))
 
 /* Options that lie beyond `options_bytes` have their defaults, and one that this library lacks is refused. So

@@ -23,7 +23,7 @@ groups:
         expr: farfence_problem{code="DONOR_AILING"}
         for: 1m
         labels: {severity: warning}
-        annotations: {summary: "A donor is slow, firewalled or out of memory"}
+        annotations: {summary: "A donor is slow, lossy or firewalled"}
 
       # Services stay fast: over one miss in a hundred takes 3 ms.
       - alert: FarfenceServiceStalls
