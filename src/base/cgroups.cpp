@@ -25,6 +25,17 @@ std::map<bool, fs::path> paths_in(const std::string& membership, std::string_vie
   return paths;
 }
 
+bool is_at_the_top_of_v1(const std::string& membership) {
+  bool has_v1 = false;
+  std::istringstream lines(membership);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with("0:")) continue;
+    if (!line.ends_with(":/")) return false;
+    has_v1 = true;
+  }
+  return has_v1;
+}
+
 struct Mount {
   std::string root;  // Which part of the file system is mounted. A container gets only its own cgroup.
   std::string place;
@@ -66,8 +77,19 @@ double quota_of(const Cgroup& cgroup) {
 
 }  // namespace
 
+// Version 1 shows a thread that has ended in the top cgroup, and the first thread may end before the others.
 std::string cgroup_membership(const std::string& pid, const fs::path& proc) {
-  return text_in(proc / pid / "cgroup");
+  std::string first = text_in(proc / pid / "cgroup");
+  if (!is_at_the_top_of_v1(first)) return first;
+  constexpr int kMostAsked = 3;
+  std::error_code gone;
+  fs::directory_iterator thread(proc / pid / "task", gone);
+  for (int asked = 0; asked < kMostAsked && thread != fs::directory_iterator();
+       ++asked, thread.increment(gone)) {
+    if (std::string other = text_in(thread->path() / "cgroup"); !other.empty() && !is_at_the_top_of_v1(other))
+      return other;
+  }
+  return first;
 }
 
 std::vector<Cgroup> cgroups_of(const std::string& membership, std::string_view controller,

@@ -72,6 +72,33 @@ std::vector<unsigned> nodes_bound_to(const fs::path& zoneinfo) {
   return nodes;
 }
 
+uint64_t bytes_in(const fs::path& file, std::string_view key = {}) {
+  const uint64_t bytes = number_in(file, key);
+  return bytes == UINT64_MAX ? 0 : bytes;
+}
+
+uint64_t reclaimable_in(const fs::path& cgroup, bool is_v1) {
+  const auto count = [&](std::string_view key) { return bytes_in(cgroup / "memory.stat", key); };
+  return is_v1 ? count("total_inactive_file") + count("total_active_file")
+               : count("inactive_file") + count("active_file") + count("slab_reclaimable");
+}
+
+// At a cgroup's limit, the kernel takes nothing from a child that is within its memory.min. That also bounds
+// what the child's own children can protect.
+uint64_t protected_below(const fs::path& cgroup) {
+  uint64_t sum = 0;
+  std::error_code gone;
+  for (fs::directory_iterator child(cgroup, gone), end; child != end; child.increment(gone)) {
+    const fs::path least = child->path() / "memory.min";
+    if (!child->is_directory(gone) || number_in(least) == 0) continue;
+    const uint64_t used = bytes_in(child->path() / "memory.current");
+    const uint64_t unprotected = used - std::min(used, number_in(least));
+    const uint64_t reclaimable = reclaimable_in(child->path(), /*is_v1=*/false);
+    sum += reclaimable - std::min(reclaimable, unprotected);
+  }
+  return sum;
+}
+
 }  // namespace
 
 uint64_t MemoryBound::bytes() const {
@@ -91,15 +118,10 @@ uint64_t MemoryBound::unreclaimable_bytes() const {
     const uint64_t kib = number_in(path, "MemTotal:");
     return (kib - std::min(kib, number_in(path, "MemAvailable:"))) << 10;
   }
-  const auto count = [&](const char* file, std::string_view key = {}) {
-    const uint64_t bytes = number_in(path / file, key);
-    return bytes == UINT64_MAX ? 0 : bytes;
-  };
   const bool is_v1 = kind == Kind::cgroup_v1;
-  const uint64_t reclaimable = count("memory.stat", is_v1 ? "total_inactive_file" : "inactive_file") +
-                               count("memory.stat", is_v1 ? "total_active_file" : "active_file") +
-                               (is_v1 ? 0 : count("memory.stat", "slab_reclaimable"));
-  const uint64_t used = count(is_v1 ? "memory.usage_in_bytes" : "memory.current");
+  uint64_t reclaimable = reclaimable_in(path, is_v1);
+  if (!is_v1) reclaimable -= std::min(reclaimable, protected_below(path));
+  const uint64_t used = bytes_in(path / (is_v1 ? "memory.usage_in_bytes" : "memory.current"));
   return used - std::min(used, reclaimable);
 }
 

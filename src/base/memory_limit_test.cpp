@@ -88,6 +88,24 @@ TEST_F(MemoryLimit, FilesDoNotCountTowardsIt) {
   EXPECT_EQ((MemoryBound{MemoryBound::Kind::cgroup_v2, top / "v2"}.unreclaimable_bytes()), 650);
 }
 
+TEST_F(MemoryLimit, FilesThatAChildProtectsDo) {
+  put("v2/memory.current", "1000\n");
+  put("v2/memory.stat", "inactive_file 600\n");
+  put("v2/child/memory.current", "500\n");
+  put("v2/child/memory.stat", "inactive_file 400\n");
+  for (const auto& [least, bytes] : {std::pair("0", 400), {"100", 400}, {"300", 600}, {"max", 800}}) {
+    put("v2/child/memory.min", least);
+    EXPECT_EQ((MemoryBound{MemoryBound::Kind::cgroup_v2, top / "v2"}.unreclaimable_bytes()), bytes) << least;
+  }
+}
+
+TEST_F(MemoryLimit, IsThatOfTheOtherThreadsOnceTheFirstHasEnded) {
+  put("7/cgroup", "4:memory:/\n0::/a\n");
+  put("7/task/7/cgroup", "4:memory:/\n0::/a\n");
+  put("7/task/8/cgroup", "4:memory:/a\n0::/a\n");
+  EXPECT_EQ(cgroup_membership("7", top), "4:memory:/a\n0::/a\n");
+}
+
 using CpuQuota = MemoryLimit;
 
 TEST_F(CpuQuota, IsTheLeastOfEveryLevelOfEitherVersion) {

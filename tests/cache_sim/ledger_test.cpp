@@ -27,6 +27,12 @@ channel::RunSpec with_headroom(channel::RunSpec run, uint64_t frames) {
   return run;
 }
 
+std::shared_ptr<host::CgroupAccount> cgroup_with(host::CgroupAccount::Frames left) {
+  auto account = std::make_shared<host::CgroupAccount>();
+  account->settle({}, left);
+  return account;
+}
+
 // Touches its pages at random, 50 in a millisecond.
 struct Reader {
   std::shared_ptr<host::CacheRun> run;
@@ -535,7 +541,7 @@ TEST_F(LedgerTest, AnOverdraftWithinTheCacheStaysWithinTheCgroup) {
 }
 
 TEST_F(LedgerTest, OverdraftsOfAllRunsShareWhatTheirCgroupHasFree) {
-  const host::Room room{.now = 256, .unused = std::make_shared<std::atomic<uint64_t>>(100)};
+  const host::Room room{.now = 256, .accounts = {cgroup_with({100, 100})}};
   const auto overdraws = [&](const char* name) {
     const auto run = open(spec(name));
     run->confine(std::nullopt, room);
@@ -543,6 +549,31 @@ TEST_F(LedgerTest, OverdraftsOfAllRunsShareWhatTheirCgroupHasFree) {
   };
   EXPECT_TRUE(overdraws("first"));
   EXPECT_FALSE(overdraws("second"));
+}
+
+TEST_F(LedgerTest, OnlyAReservationDrawsOnWhatItsCgroupKeepsForIt) {
+  const auto cgroup = cgroup_with({.all = 1000, .unreserved = 300});
+  const auto gets = [&](const channel::RunSpec& terms) {
+    const auto run = open(terms);
+    run->confine(std::nullopt, {.accounts = {cgroup}});
+    host::FrameAccount& account = start(run, 1).process.account();
+    const uint64_t before = account.allowance();
+    account.ask(5000);
+    return account.allowance() - before;
+  };
+  EXPECT_EQ(gets(spec("job")), 300);
+  EXPECT_EQ(gets(spec("service", 2000)), 700);
+}
+
+TEST_F(LedgerTest, RoomForAParentsCopiesIsPromisedOnceAndNotAfterItHasGrownIntoIt) {
+  const auto run = open(spec("parents"));
+  run->confine(std::nullopt, {.accounts = {cgroup_with({3000, 3000})}});
+  host::FrameAccount& one = start(run, 1).process.account();
+  host::FrameAccount& other = start(run, 1).process.account();
+  EXPECT_TRUE(one.has_room_to_copy(2000));
+  EXPECT_FALSE(other.has_room_to_copy(2000));
+  other.ask(600);
+  EXPECT_FALSE(other.has_room_to_copy(600));
 }
 
 TEST_F(LedgerTest, HeadroomIsLentUntilAChildNeedsItAndNeverGoesToTheOwner) {

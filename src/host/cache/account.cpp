@@ -42,18 +42,19 @@ bool Account::lock(uint64_t pages) {
 
 bool Account::has_room_to_copy(uint64_t pages) {
   const std::scoped_lock lock(books_.mutex);
-  return member_.run->cgroups_of(member_).spare() >= pages + loose_copies();
+  if (!member_.run->cgroups_of(member_).take_spare(pages)) return false;
+  member_.free_to_copy = pages;
+  return true;
 }
 
-// A child needs a little of that memory to give its pages up, and once it has, it does not count.
+// A child that has given its pages up does not count.
 Copying Account::ask_to_copy() {
   const std::scoped_lock lock(books_.mutex);
   const auto is_child = [&](const Member& other) {
     return &other != &member_ && other.is_copy() && other.notice.allowance > 2 * loose_copies();
   };
   if (std::ranges::none_of(member_.run->members, is_child)) return Copying::has_no_child;
-  return member_.run->cgroups_of(member_).take_spare(1, loose_copies()) ? Copying::granted
-                                                                        : Copying::must_wait;
+  return member_.run->cgroups_of(member_).take_spare(1) ? Copying::granted : Copying::must_wait;
 }
 
 void Account::end_grace() {
@@ -68,7 +69,7 @@ void Account::take_over() {
 
 void Account::set_pid(int pid) {
   const std::scoped_lock lock(books_.mutex);
-  member_.pid = pid;
+  pid_ = member_.pid = pid;
 }
 
 void Account::report(const FrameUsage& usage) {
@@ -82,6 +83,13 @@ void Account::report(const FrameUsage& usage) {
   total_misses_.store(usage.total_misses, std::memory_order_relaxed);
   total_stall_.store(usage.total_stall, std::memory_order_relaxed);
   if (usage.locked < member_.record->locked) member_.record->locked = usage.locked;
+  if (usage.in_outbox > fullest_outbox_) fullest_outbox_ = usage.in_outbox;
+
+  constexpr uint64_t kGrowthWorthReporting = 1024;
+  if (usage.total_admitted - reported_growth_ >= kGrowthWorthReporting) {
+    reported_growth_ = usage.total_admitted;
+    books_.on_growth(pid_);
+  }
 
   constexpr uint64_t kBatch = 16;
   if (books_.ledger.fenced() || usage.total_admitted - queued_ < kBatch) return;

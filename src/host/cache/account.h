@@ -13,6 +13,7 @@ namespace farfence::host {
 struct LockedLedger {
   std::mutex mutex;
   Ledger ledger;
+  std::function<void(int pid)> on_growth = [](int) {};  // Needs no lock.
 };
 
 // One process's entry in the ledger, and the gauge that measures it.
@@ -23,6 +24,7 @@ class Account final : public FrameAccount {
           Instant now)
       : books_(books),
         member_(member),
+        pid_(member.pid),
         seed_(seed),
         inherited_(member.debt),
         recorded_debt_(std::min(member.record->inherited_debt.load(), inherited_)),
@@ -33,6 +35,7 @@ class Account final : public FrameAccount {
   [[nodiscard]] uint64_t allowance() const override { return member_.notice.allowance; }
   [[nodiscard]] uint64_t backed() const override { return member_.notice.backed; }
   [[nodiscard]] uint64_t loose_copies() const override { return member_.notice.loose_copies; }
+  [[nodiscard]] uint64_t most_leaving() const override { return member_.notice.most_leaving; }
   [[nodiscard]] uint64_t held() const override { return member_.notice.held; }
   [[nodiscard]] uint64_t target() const override { return member_.notice.target; }
   [[nodiscard]] uint64_t reserved() const override { return member_.notice.reserved; }
@@ -60,6 +63,7 @@ class Account final : public FrameAccount {
 
   // Its inherited pages, less those that it has replaced or written since. Needs the ledger's lock.
   [[nodiscard]] uint64_t pages_shared() const;
+  [[nodiscard]] uint64_t fullest_outbox() const { return fullest_outbox_; }
 
   struct Stalls {
     uint64_t misses = 0;
@@ -77,6 +81,7 @@ class Account final : public FrameAccount {
 
   LockedLedger& books_;
   Member& member_;
+  std::atomic<int> pid_;
   uint64_t seed_;
   uint64_t inherited_;
   uint64_t recorded_debt_;  // By an earlier daemon.
@@ -85,6 +90,8 @@ class Account final : public FrameAccount {
   std::function<void(Account*)> on_close_;
   const PagePolicy* policy_ = nullptr;
   uint64_t queued_ = 0;  // Admissions that the shared queue knows of.
+  uint64_t reported_growth_ = 0;
+  std::atomic<uint64_t> fullest_outbox_;
   std::atomic<uint64_t> total_admitted_;
   std::atomic<uint64_t> total_written_;
   std::atomic<uint64_t> total_misses_;

@@ -62,7 +62,8 @@ class OpenRun final : public CacheRun {
     const std::scoped_lock steering_lock(parts_.steering_mutex);
     const std::scoped_lock lock(parts_.books.mutex);
     const bool has_reservation = !part || (run_.owner != nullptr && run_.owner->pid == *part);
-    Holding holding{.reserved = has_reservation ? with_slack(run_.reservation) : 0,
+    Holding holding{.proven = steered_.tenant.proven,
+                    .reserved = has_reservation ? with_slack(run_.reservation) : 0,
                     .promised = run_.promised(),
                     .headroom = run_.stated_headroom,
                     .limit = run_.stated_limit,
@@ -80,22 +81,21 @@ class OpenRun final : public CacheRun {
       if (!has_reservation) holding.reserved += std::min(with_slack(member.reserved), member.allowance);
       holding.valued += std::min(member.valued, member.earned);
       holding.pins += std::min(member.pins, member.notice.held.load());
+      holding.free_to_copy += member.free_to_copy;
+      holding.outboxes += account->fullest_outbox();
+      holding.headroom_wanted +=
+          run_.is_relative(member) ? member.demand + member.shared() : with_slack(member.pins);
       if (member.allowance > largest) holding.scanning = member.scanning;
       largest = std::max(largest, member.allowance);
     }
+    holding.free_to_copy = std::min(holding.free_to_copy, run_.childrens_debt());
+    holding.headroom_wanted = std::min(holding.headroom_wanted, holding.headroom);
     return holding;
   }
 
   void confine(Part part, Room room) override {
     const std::scoped_lock lock(parts_.books.mutex);
-    room.now = std::max(room.now, kWorkingMinimum);
-    if (!part) {
-      run_.room = room;
-    } else if (room == Room()) {
-      run_.rooms.erase(*part);
-    } else {
-      run_.rooms[*part] = room;
-    }
+    parts_.books.ledger.confine(run_, part, std::move(room));
   }
 
   [[nodiscard]] Ownership ownership() const override {
@@ -197,6 +197,10 @@ class HostCache final : public Cache {
                                      parts_.steering.add(parts_.books.ledger.reopen(spec, applicant, now)));
   }
 
+  void report_growth_to(std::function<void(int pid)> watcher) override {
+    parts_.books.on_growth = std::move(watcher);
+  }
+
   void finish_restoring() override {
     const std::scoped_lock lock(parts_.books.mutex);
     parts_.books.ledger.finish_restoring();
@@ -206,9 +210,9 @@ class HostCache final : public Cache {
     const std::scoped_lock lock(parts_.books.mutex);
     std::vector<Shortfall> found;
     for (const RunEntry& run : parts_.books.ledger.runs()) {
-      if (run.owners_room().at_most < with_slack(run.granted)) {
-        found.push_back(
-            {run.name, run.promised() * kPageBytes, without_slack(run.usable_reservation()) * kPageBytes});
+      if (const Room room = run.owners_room(); run.open && run.granted != 0 && room.is_short) {
+        const uint64_t within_reach = std::min(run.usable_reservation(), run.covered() + room.free());
+        found.push_back({run.name, run.promised() * kPageBytes, without_slack(within_reach) * kPageBytes});
       } else if (run.granted < run.owed) {
         found.push_back({run.name, run.owed * kPageBytes, run.granted * kPageBytes});
       } else if (const uint64_t needed = run.promised() + run.stated_headroom;

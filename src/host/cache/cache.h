@@ -86,11 +86,15 @@ class CacheRun {
     uint64_t held = 0;
     uint64_t inherited = 0;  // Of those held: about as many as its children still share with a parent.
     uint64_t allowance = 0;
-    uint64_t valued = 0;    // The pages that may be used again.
-    uint64_t pins = 0;      // Others, which it has lately found unable to leave.
-    uint64_t reserved = 0;  // With eviction's slack.
-    uint64_t promised = 0;  // Its reservation, with what it has asked for or is owed.
-    uint64_t headroom = 0;  // As stated, like the limit.
+    uint64_t valued = 0;           // The pages that may be used again.
+    uint64_t pins = 0;             // Others, which it has lately found unable to leave.
+    uint64_t proven = 0;           // For a job: what it may have at a service's cost.
+    uint64_t free_to_copy = 0;     // By parents, unseen.
+    uint64_t outboxes = 0;         // The slots that have been used, and so take memory.
+    uint64_t reserved = 0;         // With eviction's slack.
+    uint64_t promised = 0;         // Its reservation, with what it has asked for or is owed.
+    uint64_t headroom = 0;         // As stated, like the limit.
+    uint64_t headroom_wanted = 0;  // Of that, by its children and pins now.
     uint64_t limit = kUnlimited;
     uint64_t processes = 0;
     bool scanning = false;  // Its largest process is.
@@ -143,6 +147,9 @@ class Cache {
   // own.
   virtual void set_standing(const std::string& name, uint64_t bytes) = 0;
   [[nodiscard]] virtual uint64_t bytes() = 0;
+  // Before any process joins. `watcher` is called whenever one has brought in a few MiB more, on the fault
+  // path.
+  virtual void report_growth_to(std::function<void(int pid)> watcher) = 0;
   // Every process has been taken over, so the frames that are free now are nobody's.
   virtual void finish_restoring() = 0;
   [[nodiscard]] virtual std::vector<Shortfall> shortfalls() = 0;

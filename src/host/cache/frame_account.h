@@ -42,6 +42,8 @@ class FrameAccount {
   [[nodiscard]] virtual uint64_t backed() const = 0;
   // How many more of its inherited pages a child may have copied.
   [[nodiscard]] virtual uint64_t loose_copies() const = 0;
+  // How many pages its cgroups have room for in its outbox.
+  [[nodiscard]] virtual uint64_t most_leaving() const = 0;
   // Frames in use, as last reported, less any that have been given back since.
   [[nodiscard]] virtual uint64_t held() const = 0;
   // The quota that the controller wants.
@@ -51,7 +53,7 @@ class FrameAccount {
   [[nodiscard]] virtual uint64_t reserved() const = 0;
   // It is a child whose run has stated headroom, and has yet to use it all.
   [[nodiscard]] virtual bool has_headroom_to_fill() const = 0;
-  // Some run's reservation or pinned pages are waiting for the frames that others hold beyond their targets.
+  // A reservation, pinned pages or its full cgroup wait for the frames that are held beyond targets.
   [[nodiscard]] virtual bool reservation_waits() const = 0;
 
   // Raises the allowance at once by up to `frames`, as far as the free pool and the policy allow. It may
@@ -68,7 +70,8 @@ class FrameAccount {
   [[nodiscard]] virtual bool may_fork(uint64_t changes) = 0;
   // Whether it may have so many pages locked in all. If so, it can overdraw for them until it unlocks them.
   [[nodiscard]] virtual bool lock(uint64_t pages) = 0;
-  // Whether its cgroups could take a copy of so many pages, as a parent's writes after fork may make.
+  // Whether its cgroups could take a copy of so many pages, as a parent's writes after fork may make. If so,
+  // they keep that room until its children have frames for those pages, or have given them up.
   [[nodiscard]] virtual bool has_room_to_copy(uint64_t pages) = 0;
   // For a parent that had none, before each such write.
   [[nodiscard]] virtual Copying ask_to_copy() = 0;

@@ -28,7 +28,6 @@ def assert_no_kill(cgroup, actor, script, seconds=0, refusal=None):
     assert isinstance(answer, int) or answer == refusal
 
 
-@pytest.mark.known_bug("cgroup-of-a-process-is-missed", **shows_a_kill)
 def test_a_program_whose_first_thread_has_ended(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="256M"), make_cgroup(96)
     job = Actor(rig, "job", "fill 16", "end-first-thread", cgroup=cgroup)
@@ -36,7 +35,6 @@ def test_a_program_whose_first_thread_has_ended(make_cgroup, make_rig):
     assert_no_kill(cgroup, job, "repeat 32; fill 4; sleep 50000")
 
 
-@pytest.mark.known_bug("cgroup-of-a-process-is-missed", **shows_a_kill)
 def test_a_program_that_grows_just_after_it_has_entered(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="256M"), make_cgroup(96)
     job = Actor(rig, "job", "fill 16")
@@ -44,7 +42,6 @@ def test_a_program_that_grows_just_after_it_has_entered(make_cgroup, make_rig):
     assert_no_kill(cgroup, job, "fill 160")
 
 
-@pytest.mark.known_bug("fork-after-growth-is-killed", **shows_a_kill)
 def test_a_program_that_forks_just_after_it_has_grown(make_cgroup, make_rig):
     rig = make_rig(cache="1G", donor_mib=2048, unbacked=True)
     for _ in range(3):
@@ -79,14 +76,12 @@ def test_many_workers_that_each_rewrite_a_small_heap(make_cgroup, make_rig):
     assert_no_kill(cgroup, parent, "repeat 40; sleep 100000; child; write", seconds=1)
 
 
-@pytest.mark.known_bug("first-local-memory-overfills-a-cgroup", **shows_a_kill)
 def test_a_reservation_that_does_not_fit_beside_the_first_local_memory(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="256M"), make_cgroup(64)
     service = Actor(rig, "service", cgroup=cgroup, reserve="53M", attach="late")
     assert_no_kill(cgroup, service, "fill 7; fill 120; thread; repeat; write-any", seconds=5, refusal=REFUSED)
 
 
-@pytest.mark.known_bug("cgroups-room-is-promised-twice", **shows_a_kill)
 def test_a_new_reservation_beside_a_job_that_fills_the_cgroup(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="512M"), make_cgroup(256)
     Actor(rig, "job", "fill 280", "write", "thread; repeat; write", cgroup=cgroup)
@@ -94,7 +89,6 @@ def test_a_new_reservation_beside_a_job_that_fills_the_cgroup(make_cgroup, make_
     assert_no_kill(cgroup, service, "fill 100", seconds=1, refusal=REFUSED)
 
 
-@pytest.mark.known_bug("cgroups-room-is-promised-twice", **shows_a_kill)
 def test_two_services_that_take_snapshots_at_once(make_cgroup, make_rig):
     rig = make_rig(cache="512M")
     for _ in range(3):
@@ -109,7 +103,6 @@ def test_two_services_that_take_snapshots_at_once(make_cgroup, make_rig):
         other.kill()
 
 
-@pytest.mark.known_bug("cgroups-room-is-promised-twice", **shows_a_kill)
 def test_the_workers_of_a_service_that_has_reserved_most_of_it(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="512M", donors=6), make_cgroup(128)
     service = Actor(rig, "service", "fill 96", cgroup=cgroup, reserve="96M", commit="touch", attach="at-once")
@@ -134,7 +127,6 @@ def test_bystanders_of_a_program_that_leaks_local_memory(make_cgroup, rig):
 
 
 @pytest.mark.guest("6.12")
-@pytest.mark.known_bug("protected-page-cache-counts-as-free", **shows_a_kill)
 def test_a_program_beside_cached_files_that_cannot_be_reclaimed(make_rig):
     rig = make_rig(donors=2, cache="128M", unbacked=True, polling_cores=0)
     Path("/sys/fs/cgroup/cgroup.subtree_control").write_text("+memory")

@@ -40,7 +40,6 @@ def test_a_reservation_is_whole_after_the_daemon_died_in_mprotect(make_rig):
         service.kill()
 
 
-@pytest.mark.known_bug("restart-takes-a-services-pages", shows="it kept only", depends_on_timing=True)
 def test_a_service_that_fits_its_cgroup_keeps_its_pages_through_a_restart(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="1G", donors=4), make_cgroup(256)
     for _ in range(40):

@@ -17,7 +17,6 @@ __all__ = ["make_cgroup"]
 SERVE = "thread; repeat; read-any 0 16; sleep 5000"
 
 
-@pytest.mark.known_bug("cgroup-drops-a-granted-reservation", shows="status does not say so", depends_on_timing=True)
 def test_status_shows_a_reservation_that_no_longer_fits_beside_another(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="384M"), make_cgroup(256)
     services = [Actor(rig, name, "pid", cgroup=cgroup, reserve="80M") for name in "ab"]
@@ -28,8 +27,6 @@ def test_status_shows_a_reservation_that_no_longer_fits_beside_another(make_cgro
     assert holds_within(5, lambda: "RESERVATION_SHORT" in problems(rig)), "one is short, but status does not say so"
 
 
-@pytest.mark.known_bug("cgroup-drops-a-granted-reservation", shows="it kept only|service has ended",
-                       depends_on_timing=True)
 def test_a_reservation_is_kept_from_a_run_that_enters_the_cgroup_later(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="384M"), make_cgroup(160)
     service = Actor(rig, "service", "fill 49", SERVE, cgroup=cgroup, reserve="48M")
@@ -52,7 +49,6 @@ def test_set_host_refuses_a_reservation_that_the_cgroup_cannot_hold(make_cgroup,
     assert terms_of(rig, "graph")[0] == 48, "it was granted more than the cgroup can hold"
 
 
-@pytest.mark.known_bug("headroom-is-not-lent-in-a-cgroup", shows="it kept only", depends_on_timing=True)
 def test_headroom_that_is_not_in_use_costs_a_neighbour_nothing(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="512M"), make_cgroup(256)
     service = Service(rig, "service", "fill 170", "read", SERVE, cgroup=cgroup)
@@ -61,7 +57,6 @@ def test_headroom_that_is_not_in_use_costs_a_neighbour_nothing(make_cgroup, make
     assert_keeps(service.mib, 160, seconds=8)
 
 
-@pytest.mark.known_bug("cgroup-is-shared-evenly", shows="it kept only", depends_on_timing=True)
 def test_a_service_keeps_its_pages_from_a_job_that_would_gain_little(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="512M"), make_cgroup(160)
     service = Service(rig, "service", "fill 100", "read", SERVE, cgroup=cgroup)

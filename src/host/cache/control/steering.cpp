@@ -172,7 +172,8 @@ uint64_t Steering::read_terms() {
       pins += member.pins;
     }
     steered.tenant.least = std::max(with_slack(run.reservation), std::min({window, demand, run.limit()}));
-    steered.tenant.limit = run.limit();
+    // A run that has little of its cgroup must be able to show what a fair share there would do for it.
+    steered.tenant.limit = std::min(run.stated_limit, std::max(run.room.now, run.room.fair_share));
     steered.tenant.usable = std::min(demand, with_room_to_grow(valued, window));
     uint64_t in_use = 0;
     for (const Account* account : steered.accounts) in_use += account->pages_in_use();

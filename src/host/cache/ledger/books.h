@@ -18,8 +18,6 @@ namespace farfence::host {
 // Every process gets this much at once, and keeps it: enough for any one instruction or system call.
 inline constexpr uint64_t kWorkingMinimum = 64;
 
-constexpr uint64_t minus_or_zero(uint64_t a, uint64_t b) { return a > b ? a - b : 0; }
-
 constexpr uint64_t frames_in(uint64_t bytes) {
   return bytes / kPageBytes + (bytes % kPageBytes != 0 ? 1 : 0);
 }
@@ -59,13 +57,14 @@ struct Notice {
   std::atomic<uint64_t> target;
   std::atomic<uint64_t> reserved;
   std::atomic<uint64_t> loose_copies;
+  std::atomic<uint64_t> most_leaving;
   std::atomic<uint64_t> held;       // As it last reported.
   std::atomic<uint64_t> mapped;     // Likewise.
   std::atomic<uint64_t> stuck;      // Likewise.
   std::atomic<uint64_t> in_outbox;  // Likewise.
   std::atomic<bool> refused;        // It asked beyond its target since the last tick.
   std::atomic<bool> waiting;        // It asked within its target, and the pool was empty.
-  std::atomic<bool> gathering;      // Some reservation, or pinned pages, wait for frames.
+  std::atomic<bool> gathering;      // Some reservation, pinned pages or its full cgroup wait for frames.
 };
 
 struct RunEntry;
@@ -91,6 +90,8 @@ struct Member {
   uint64_t debt = 0;
   std::optional<Instant> grace_ends;  // Until then a new child's debt comes on top of its target.
   uint64_t changes_at_birth = 0;      // Its run's.
+  uint64_t free_to_copy =
+      0;  // Pages that its cgroups keep room for, while its children have no frames for them.
 
   bool scanning = false;
   uint64_t valued = 0;  // Resident pages that may be used again, as opposed to a scan's leavings.
@@ -168,6 +169,9 @@ struct RunEntry {
   [[nodiscard]] uint64_t covered() const { return owner != nullptr ? owner->allowance : allowance; }
   [[nodiscard]] uint64_t unused_escrow() const { return minus_or_zero(escrow, covered()); }
   [[nodiscard]] uint64_t charge() const { return allowance + unused_escrow(); }
+  [[nodiscard]] uint64_t childrens_debt() const {
+    return sum_of(members, [](const Member& member) { return member.is_copy() ? member.debt : 0; });
+  }
   [[nodiscard]] bool is_relative(const Member& member) const {
     return owner != nullptr ? owner != &member : member.is_copy();
   }

@@ -26,12 +26,15 @@ uint64_t locked_by(const RunEntry& run) {
   return sum_of(run.members, [](const Member& member) { return member.record->locked.load(); });
 }
 
-// In a full cgroup, a reservation changes hands only as fast as the launcher's pages leave.
-uint64_t kept_by_launchers(const Member& asker) {
-  const uint64_t kept = sum_of(asker.run->members, [](const Member& member) {
-    return member.may_own ? 0 : minus_or_zero(member.allowance, member.target);
-  });
-  return minus_or_zero(kept, asker.run->cgroups_of(asker).spare());
+// Takes up to so many frames from the accounts of its cgroups, and returns how many.
+uint64_t draw_on_cgroups(const Member& member, uint64_t frames) {
+  const RunEntry& run = *member.run;
+  const Room room = run.cgroups_of(member);
+  const uint64_t reserved =
+      run.may_use_escrow(member) ? minus_or_zero(std::min(run.cost(), room.reserved), run.covered()) : 0;
+  frames = std::min({frames, room.free(), reserved + room.spare()});
+  room.draw({.all = frames, .unreserved = minus_or_zero(frames, reserved)});
+  return frames;
 }
 
 uint64_t left_in_cgroups(const Member& member) {
@@ -62,9 +65,11 @@ void raise_demand(Member& member, Instant now) {
 }
 
 void publish(Member& member, bool gathering, uint64_t frames) {
-  member.notice.loose_copies = std::clamp(std::min(frames / 16, member.run->cgroups_of(member).loose),
-                                          kWorkingMinimum, kLeastHeadroom / 2);
-  member.notice.gathering = gathering;
+  const Room room = member.run->cgroups_of(member);
+  member.notice.loose_copies =
+      std::clamp(std::min(frames / 16, room.loose), kWorkingMinimum, kLeastHeadroom / 2);
+  member.notice.most_leaving = std::max(room.loose, kWorkingMinimum);
+  member.notice.gathering = gathering || room.spare() == 0;
   member.notice.reserved = member.reserved;
   const uint64_t target = member.target + member.shared();
   const uint64_t before = member.notice.target.exchange(target);
@@ -88,8 +93,7 @@ void Ledger::ask(Member& member, uint64_t frames) {
   }
   cover_debt(member);
   const uint64_t due = std::min(frames, minus_or_zero(member.target, member.used()));
-  const uint64_t given = std::min(
-      {due, within_reach(member), minus_or_zero(member.target, member.used() + kept_by_launchers(member))});
+  const uint64_t given = draw_on_cgroups(member, std::min(due, within_reach(member)));
   set_allowance(member, member.allowance + given);
   if (given > 0) member.last_grew = now_;
   member.notice.waiting = given < due;
@@ -144,6 +148,18 @@ void Ledger::give_back(Member& member, uint64_t frames) {
   set_allowance(member, member.allowance - freed);
   member.notice.held = std::min<uint64_t>(member.notice.held, member.notice.allowance);
   hand_out_free_frames();
+}
+
+void Ledger::confine(RunEntry& run, CacheRun::Part part, Room room) {
+  room.now = std::max(room.now, kWorkingMinimum);
+  if (!part) {
+    run.room = std::move(room);
+  } else if (room == Room()) {
+    run.rooms.erase(*part);
+  } else {
+    run.rooms[*part] = std::move(room);
+  }
+  replan();
 }
 
 void Ledger::displace_neighbours(RunEntry& run, uint64_t spare) {
@@ -214,7 +230,9 @@ bool Ledger::tick(Instant now) {
     run.overdue = run.gathering() && (run.overdue || now_ - run.last_gathered > kServicesYieldAfter);
     moving |= run.gathering();
     choose_owner(run);
+    const uint64_t shared = run.childrens_debt();
     for (Member& member : run.members) {
+      member.free_to_copy = std::min(member.free_to_copy, shared);
       watch(member, patience, now_);
       moving |= member.shared() > 0 || (member.excess() > 0 && !member.stalled) ||
                 (run.divided && member.notice.waiting);
@@ -258,17 +276,18 @@ void Ledger::set_allowance(Member& member, uint64_t allowance) {
   member.notice.allowance = allowance + member.debt;
 }
 
-void Ledger::cover_debt(Member& member, uint64_t most) {
-  const uint64_t covered =
-      std::min({member.debt, minus_or_zero(most, member.allowance), within_reach(member)});
-  if (covered == 0 || member.grace_ends) return;
-  member.debt -= covered;
-  set_allowance(member, member.allowance + covered);
+void Ledger::cover_debt(Member& member) {
+  if (member.debt == 0 || member.grace_ends) return;
+  const uint64_t most =
+      std::min({member.debt, minus_or_zero(member.target, member.allowance),
+                minus_or_zero(member.run->room.now, member.run->allowance), within_reach(member)});
+  // A child may copy as many pages as it has frames. Any other debt is in its cgroups already.
+  back_debt(member, member.is_copy() ? draw_on_cgroups(member, most) : most);
 }
 
-void Ledger::cover_debt(Member& member) {
-  cover_debt(member, std::min(member.target,
-                              member.allowance + minus_or_zero(member.run->room.now, member.run->allowance)));
+void Ledger::back_debt(Member& member, uint64_t frames) {
+  member.debt -= frames;
+  set_allowance(member, member.allowance + frames);
 }
 
 void Ledger::watch(Member& member, Duration patience, Instant now) {

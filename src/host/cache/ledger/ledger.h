@@ -29,6 +29,7 @@ class Ledger {
   Result<RunEntry*> open(const channel::RunSpec& spec, const Applicant& applicant, Instant now);
   RunEntry& reopen(const channel::RunSpec& spec, const Applicant& applicant, Instant now);
   Result<> change(RunEntry& run, const channel::RunSpec& spec, Instant now);
+  void confine(RunEntry& run, CacheRun::Part part, Room room);
   void displace_neighbours(RunEntry& run, uint64_t spare);
   [[nodiscard]] std::vector<Holdup> holdups() const;
   void displace_stopped_jobs(uint64_t spare);
@@ -83,9 +84,9 @@ class Ledger {
   void set_escrow(RunEntry& run, uint64_t escrow);
   void set_allowance(Member& member, uint64_t allowance);
   void end_grace(Member& member);
-  // Sets frames aside for its debt, until its allowance is `most`.
-  void cover_debt(Member& member, uint64_t most);
-  void cover_debt(Member& member);  // As far as its target and its cgroup go.
+  // Sets frames aside for its debt, as far as its target and its cgroups go.
+  void cover_debt(Member& member);
+  void back_debt(Member& member, uint64_t frames);
   void displace(uint64_t spare, const std::function<bool(const Member&)>& is_chosen);
   void choose_heir(const Member& leaver);
   void watch(Member& member, Duration patience, Instant now);

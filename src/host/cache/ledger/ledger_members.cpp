@@ -51,7 +51,7 @@ void Ledger::take_over(Member& member, uint64_t recorded_debt) {
   member.valued = minus_or_zero(member.debt, recorded_debt);
   member.changes_at_birth = 0;
   end_grace(member);
-  cover_debt(member, member.allowance + member.valued);
+  back_debt(member, std::min(member.valued, within_reach(member)));
   if (recorded_debt > 0) member.grace_ends = kNever;
   replan();
 }

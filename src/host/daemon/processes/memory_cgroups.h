@@ -1,5 +1,8 @@
 // A far page that is resident is charged to its program's memory cgroup, and the kernel cannot reclaim it. So
 // the runs in a cgroup get no more frames than its limit leaves beside everything else that it holds.
+//
+// Each cgroup has one account, on which the ledger draws for every grant. This class finds the cgroups, looks
+// at them, and settles their accounts. cgroup_plan.h has the sums.
 #pragma once
 
 #include <map>
@@ -26,7 +29,12 @@ class MemoryCgroups {
 
   // Before a process touches far memory, or is served again after a restart.
   void take_in(const Tenant& tenant);
-  // Follows limits, memberships and local memory as they change. Returns when to call again.
+  // Blocks until its neighbours have left the memory for its run's new reservation. Fails if they do not.
+  Result<> await_room(const Tenant& tenant);
+  // A process that brings pages in must not go unseen in a cgroup that it has entered. Never waits.
+  void note_growth(int pid);
+  // Follows limits, memberships and local memory as they change, once every process has been taken over.
+  // Returns when to call again.
   Instant tick(const std::function<std::vector<Tenant>()>& list_tenants, Instant now);
 
  private:
@@ -46,22 +54,33 @@ class MemoryCgroups {
     MemoryBound bound;
     Rooms rooms;
     Instant due;
-    std::shared_ptr<std::atomic<uint64_t>> unused = std::make_shared<std::atomic<uint64_t>>();
+    std::shared_ptr<CgroupAccount> account = std::make_shared<CgroupAccount>();
+    // As in its last plan.
+    std::map<std::weak_ptr<CacheRun>, uint64_t, std::owner_less<>> kept;
+    uint64_t awaited = 0;
+    Instant awaited_since = kNever;
   };
 
   const std::vector<MemoryBound>& limits_of(int pid);
   Group& group_of(const MemoryBound& bound);
   void survey(const std::vector<Tenant>& tenants);
-  static void divide(Group& group, Instant now);
-  Instant confine_runs(Instant now);
+  bool has_any_growing_moved();
+  void look_at(Group& group, Instant now) const;
+  void confine_runs(Instant now);
 
   const std::function<void()> wake_;
+  std::mutex growing_mutex_;  // Faults take this one.
+  std::set<int> growing_;     // Since the last tick.
+
   std::mutex mutex_;
+  std::map<int, std::string> memberships_;                  // By pid, as last read.
   std::map<std::string, std::vector<MemoryBound>> limits_;  // By membership, since the last survey.
   std::map<std::filesystem::path, Group> groups_;
   Rooms confined_;
   std::set<int> arrivals_;  // Taken in since the last survey.
   Instant next_survey_;
+  Instant next_look_;
+  bool restoring_ = true;  // Until the first tick.
   bool has_warned_ = false;
 };
 
@@ -80,13 +99,5 @@ Result<> check_fits_cgroups(PlacedReservation reservation, std::span<const Place
 uint64_t spare_frames(PlacedReservation unfilled, std::span<const PlacedReservation> others);
 // The same, whatever the cgroups.
 uint64_t spare_host_frames();
-
-// A reservation that was granted elsewhere, or under a higher limit, may not fit. Those whose runs hold most
-// stand, and the others count for nothing here.
-void drop_reservations_beyond(uint64_t usable, std::span<CacheRun::Holding> holdings);
-
-// How runs divide `room`: by the same tiers as the cache. One that grows gets only frames that none of the
-// others still holds.
-std::vector<uint64_t> divide_room(uint64_t room, std::span<const CacheRun::Holding> holdings);
 
 }  // namespace farfence::host

@@ -1,7 +1,7 @@
 // The system tests use real cgroups.
-#include "host/daemon/processes/memory_cgroups.h"
-
 #include <gtest/gtest.h>
+
+#include "host/daemon/processes/cgroup_plan.h"
 
 namespace farfence::host {
 namespace {
@@ -52,12 +52,58 @@ TEST(DivideRoom, AnUnusedReservationIsNotLent) {
   EXPECT_LE(settle({{.reserved = 50'000}, {}}, {0, kRoom})[1].held, kRoom - 50'000);
 }
 
-TEST(DivideRoom, AReservationThatDoesNotFitYieldsToThoseInUse) {
-  std::vector<CacheRun::Holding> runs{{.held = 100, .reserved = 40'000},
-                                      {.held = 30'000, .reserved = 30'000}};
-  drop_reservations_beyond(kRoom, runs);
-  EXPECT_EQ(runs[0].reserved, 0);
-  EXPECT_EQ(runs[1].reserved, 30'000);
+TEST(DivideRoom, AJobHasOnlyWhatItHasProvenAtAServicesCost) {
+  const auto left_to_service = [](uint64_t proven) {
+    return settle({{.held = 50'000, .valued = 50'000, .latency = true}, {.valued = kRoom, .proven = proven}},
+                  {50'000, kRoom})[0]
+        .held;
+  };
+  EXPECT_EQ(left_to_service(0), 50'000);
+  EXPECT_NEAR(left_to_service(kRoom / 2), kRoom / 2.0, 10);
+}
+
+CgroupPlan plan_for(std::vector<CacheRun::Holding> runs, uint64_t local = 0,
+                    std::vector<uint64_t> kept_before = {}) {
+  uint64_t used = local;
+  for (CacheRun::Holding& run : runs) {
+    used += run.allowance = run.held;
+    run.processes = std::max<uint64_t>(run.processes, 1);
+  }
+  kept_before.resize(runs.size());
+  return plan_cgroup({.limit = kRoom, .used = used, .holdings = runs, .kept_before = kept_before});
+}
+
+TEST(PlanCgroup, AReservationThatDoesNotFitYieldsToThoseInUse) {
+  const CgroupPlan plan = plan_for({{.held = 100, .reserved = 40'000}, {.held = 30'000, .reserved = 30'000}});
+  EXPECT_EQ(plan.rooms[0].reserved, 0);
+  EXPECT_TRUE(plan.rooms[0].is_short);
+  EXPECT_EQ(plan.rooms[1].reserved, 30'000);
+}
+
+TEST(PlanCgroup, WhatWasKeptGoesBeforeANewcomerAndBeforeARaise) {
+  for (const uint64_t before : {0, 20'000}) {
+    const CgroupPlan plan =
+        plan_for({{.held = 30'000, .reserved = 40'000}, {.reserved = 20'000}}, 0, {before, 20'000});
+    EXPECT_EQ(plan.rooms[0].reserved, before);
+    EXPECT_EQ(plan.rooms[1].reserved, 20'000);
+  }
+}
+
+TEST(PlanCgroup, AReservationMustFitBesideLocalMemory) {
+  EXPECT_FALSE(plan_for({{.reserved = 50'000}}, 5000).rooms[0].is_short);
+  EXPECT_LT(plan_for({{.reserved = 50'000}}, 15'000).rooms[0].now, kRoom - 15'000);
+}
+
+TEST(PlanCgroup, ANewReservationAwaitsWhatNeighboursStillHold) {
+  const CgroupPlan plan = plan_for({{.held = 50'000}, {.reserved = 30'000}});
+  EXPECT_LT(plan.left.all, kRoom - 50'000);
+  EXPECT_EQ(plan.left.unreserved, 0);
+  EXPECT_EQ(plan.awaited, 30'000 - plan.left.all);
+}
+
+TEST(PlanCgroup, WorkersOutboxesFitBesideTheReservation) {
+  const Room room = plan_for({{.held = 50'000, .reserved = 50'000, .processes = 13}}).rooms[0];
+  EXPECT_LE(room.now + 13 * room.loose, usable_frames(kRoom));
 }
 
 }  // namespace

@@ -170,7 +170,7 @@ int64_t Eviction::shortfall(Instant now) const {
 
 int64_t Eviction::frames_until_due(Instant now) const {
   // Otherwise each few slots that come free would cost an order.
-  if (outbox_.expected(now) > channel::kOutboxSlots * 3 / 4) return kLargestBatch;
+  if (outbox_.expected(now) > outbox_.capacity() * 3 / 4) return kLargestBatch;
   // Each order costs several wake-ups. But a service with a small quota needs what is left of its slack.
   const uint64_t smallest = context_.run.latency_class ? 0 : eviction_slack(0) / 2;
   const uint64_t parts = pausing() ? 2 : now < pressed_until_ ? 8 : 4;

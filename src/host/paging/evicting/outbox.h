@@ -19,7 +19,9 @@ class Outbox {
  public:
   explicit Outbox(Context& context);
 
-  [[nodiscard]] bool has_room() const { return !free_.empty(); }
+  // A slot that has been used stays charged to the process's cgroup.
+  [[nodiscard]] uint64_t capacity() const { return std::min(slots_.size(), context_.frames.most_leaving()); }
+  [[nodiscard]] bool has_room() const { return slots_.size() - free_.size() < capacity(); }
   // A slot is lent to an order, which fills it or hands it back.
   uint32_t lend();
   [[nodiscard]] bool lend_exactly(uint32_t slot);
