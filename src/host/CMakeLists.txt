@@ -90,6 +90,7 @@ add_library(farfence_host STATIC
   daemon/pool_threads.cpp
   daemon/wait_watch.cpp
   daemon/processes/admission.cpp
+  daemon/processes/cgroup_plan.cpp
   daemon/processes/client.cpp
   daemon/processes/ended_counts.cpp
   daemon/processes/later_features.cpp
