@@ -14,6 +14,7 @@ constexpr size_t kLongestSearch = 8192;
 constexpr Duration kRetryPinned = 100ms;
 constexpr Duration kCostOfRetry = 2us;  // For each page.
 constexpr Duration kRetryUnwritable = 20ms;
+constexpr Duration kRetryRefill = 5ms;
 
 constexpr Duration kSheddingEndsAfter = 100ms;  // Without an order. No fault waits for pages that stay.
 constexpr Duration kBetweenFaultsWhileGivingWay = 1ms;
@@ -44,6 +45,9 @@ constexpr unsigned kStepsForPause = 384;
 void Eviction::restore() {
   for (size_t index = 0; index < orders_.size(); ++index)
     restore(context_.channel.orders[index], orders_[index]);
+  for (const auto& slot : context_.channel.outbox_pages) {
+    if (const Page page = slot - 1; context_.committed(page)) departures_.note(page);
+  }
 }
 
 void Eviction::restore(const channel::Order& order, OrderBooks& books) {
@@ -85,6 +89,7 @@ void Eviction::settle(channel::Order& order, OrderBooks& books, Instant now) {
   dropped.reserve(books.victims.size());
   for (size_t index = 0; index < books.victims.size(); ++index) {
     const auto [page, dirty, slot, flushed] = books.victims[index];
+    if (!flushed) departures_.note(page);
     if (order.pages[index].outcome != channel::Outcome::gone) {
       if (dirty) outbox_.hand_back(slot);
       set_aside(page, dirty || context_.table.version(page) == kLostVersion, pinned_);
@@ -186,7 +191,8 @@ bool Eviction::admits_fault(Instant now) {
   const bool sheds =
       context_.fork == ForkStage::none && !short_of_replicas() && now - last_order_ < kSheddingEndsAfter;
   if (sheds && !context_.table.inherited.may_load(context_.table, context_.frames)) return false;
-  if (context_.run.latency_class || !context_.giving_way()) return true;
+  // One that has no frame must be seen to starve.
+  if (context_.run.latency_class || !context_.giving_way() || context_.free_frames() == 0) return true;
   if (now < next_admission_) return false;
   next_admission_ = now + kBetweenFaultsWhileGivingWay;
   return true;
@@ -265,7 +271,8 @@ Instant Eviction::evict(bool pressed, Instant now) {
       return now;  // The search was cut short.
     }
   }
-  return std::min(retry_pinned_at_, retry_unwritable_at_);
+  return std::min(
+      {retry_pinned_at_, retry_unwritable_at_, departures_.are_wanted() ? now + kRetryRefill : kNever});
 }
 
 bool Eviction::must_stay(Page page) const {

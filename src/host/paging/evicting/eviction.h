@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "host/paging/evicting/departures.h"
 #include "host/paging/evicting/outbox.h"
 #include "host/paging/evicting/turnover.h"
 
@@ -53,6 +54,7 @@ class Eviction {
   // help.
   void hasten_retry(Instant now);
   [[nodiscard]] bool short_of_replicas() const { return !unwritable_.empty() || outbox_.short_of_replicas(); }
+  [[nodiscard]] Departures& departures() { return departures_; }
 
  private:
   struct Victim {
@@ -102,6 +104,7 @@ class Eviction {
 
   Context& context_;
   Outbox& outbox_;
+  Departures departures_{context_};
   Turnover turnover_;
   std::array<OrderBooks, channel::kOrders> orders_;
   uint64_t last_number_ = 0;

@@ -48,6 +48,9 @@ void Prefetch::resume() {
   if (context_.frozen()) waiting_.clear();
   if (context_.free_frames() >= kFramesLeftForDemand + std::min(waiting_.size(), kFramesWorthResuming))
     grant_waiting();
+  if (Departures& departures = eviction_.departures();
+      departures.are_wanted() && !context_.call_in_progress && !context_.frozen())
+    start(departures.take(minus_or_zero(context_.free_frames(), kFramesLeftForDemand)));
   queued_ = false;  // The caller is the upkeep.
 }
 

@@ -14,7 +14,7 @@ namespace farfence::host {
 // pace of its write-backs. Any other read-ahead that finds no frame is dropped.
 class Prefetch {
  public:
-  Prefetch(Context& context, Loader& loader, const Eviction& eviction)
+  Prefetch(Context& context, Loader& loader, Eviction& eviction)
       : context_(context), loader_(loader), eviction_(eviction) {
     context.policy.set_stored_test([&table = context.table](Page page) { return table.version(page) != 0; });
   }
@@ -48,7 +48,7 @@ class Prefetch {
 
   Context& context_;
   Loader& loader_;
-  const Eviction& eviction_;
+  Eviction& eviction_;
   std::deque<Wish> waiting_;
   bool queued_ = false;
 };
