@@ -36,6 +36,12 @@ bool is_at_the_top_of_v1(const std::string& membership) {
   return has_v1;
 }
 
+// The kernel gives that one a fixed number.
+bool has_the_machines_namespace(const fs::path& proc) {
+  std::error_code unknown;
+  return fs::read_symlink(proc / "self/ns/cgroup", unknown) == "cgroup:[4026531835]";
+}
+
 struct Mount {
   std::string root;  // Which part of the file system is mounted. A container gets only its own cgroup.
   std::string place;
@@ -119,8 +125,7 @@ bool is_out_of_sight(const std::string& membership, std::string_view controller,
   if (paths.empty() ||
       std::ranges::count(cgroups_of(membership, controller, proc), paths.contains(true), &Cgroup::is_v1) != 0)
     return false;
-  return text_in(proc / "self/mountinfo").find(" - cgroup") != std::string::npos ||
-         paths != paths_in(cgroup_membership("self", proc), controller);
+  return paths.rbegin()->second != "/" || !has_the_machines_namespace(proc);
 }
 
 CpuQuota cpu_quota(const std::string& pid, const fs::path& proc) {

@@ -22,8 +22,8 @@ std::string cgroup_membership(const std::string& pid = "self", const std::filesy
 std::vector<Cgroup> cgroups_of(const std::string& membership, std::string_view controller,
                                const std::filesystem::path& proc = "/proc");
 
-// Whether its own is not among those, as it is not for a reader in another container. One that has no cgroups
-// mounted at all is trusted with its own.
+// Whether its own is not among those, as it is not for a reader in another container. The machine's top
+// cgroup has no limit, and so need not be seen.
 bool is_out_of_sight(const std::string& membership, std::string_view controller,
                      const std::filesystem::path& proc = "/proc");
 

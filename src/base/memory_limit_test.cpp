@@ -49,7 +49,11 @@ TEST_F(MemoryLimit, IsTheLeastOfEveryLevelOfVersion2) {
 
 TEST_F(MemoryLimit, IsOutOfSightBeyondTheReadersNamespace) {
   put("self/cgroup", "0::/\n");
+  fs::create_directories(top / "self/ns");
+  fs::create_symlink("cgroup:[4026531835]", top / "self/ns/cgroup");
   EXPECT_FALSE(is_out_of_sight("0::/\n", "memory", top));
+  fs::remove(top / "self/ns/cgroup");
+  EXPECT_TRUE(is_out_of_sight("0::/\n", "memory", top));
   EXPECT_TRUE(is_out_of_sight("0::/inner\n", "memory", top));
   put("self/mountinfo", mount("/", "v2", "cgroup2 cgroup2 rw"));
   EXPECT_FALSE(is_out_of_sight("0::/inner\n", "memory", top));
