@@ -3,6 +3,7 @@
 #include <ctime>
 #include <optional>
 
+#include "base/proc_files.h"
 #include "base/time.h"
 
 namespace farfence {
@@ -13,6 +14,14 @@ inline std::optional<Duration> processor_time_of(int pid) {
   timespec used{};
   if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &used) != 0) return std::nullopt;
   return std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
+}
+
+// Of all its threads but one. It can be a little off while that one runs.
+inline std::optional<Duration> processor_time_without(int pid, int tid) {
+  const uint64_t own =
+      number_in("/proc/" + std::to_string(pid) + "/task/" + std::to_string(tid) + "/schedstat");
+  const std::optional<Duration> all = processor_time_of(pid);
+  return all && own != UINT64_MAX ? *all - Duration(own) : all;
 }
 
 }  // namespace farfence

@@ -110,6 +110,11 @@ TEST(Controller, KeepsThePagesOfAServiceThatHasLittleWork) {
   quiet.rate = 1000;
   EXPECT_GT(share_left(quiet, program(Shape::uniform, 3), 60s), 0.69);
 }
+TEST(Controller, KeepsThePagesOfAServiceThatIsTooQuietForProbes) {
+  Program quiet = service(Shape::uniform, 0.7);
+  quiet.rate = 10;
+  EXPECT_GT(share_left(quiet, program(Shape::uniform, 3), 60s), 0.69);
+}
 TEST(Controller, TakesAnIdleServicesFrames) {
   EXPECT_LT(share_left(service(Shape::idle, 0.75), program(Shape::zipf, 4), 40s), 0.03);
 }

@@ -170,7 +170,7 @@ TEST_F(LedgerTest, ServiceMakesUpForAStoppedJobOnlyIfThatIsNotDisplaced) {
   EXPECT_EQ(newcomer->reservation_in_hand(), true);
 }
 
-TEST_F(LedgerTest, StoppedJobIsDisplacedOnlyForAServiceAndIfTheHostHasTheMemory) {
+TEST_F(LedgerTest, StoppedJobIsDisplacedOnlyIfTheHostHasTheMemory) {
   const auto newcomers_pages = [&](channel::Class run_class, uint64_t spare) {
     restart({});
     Reader& hog = start(open(spec("sleeper")), 2 * kFrames);
@@ -187,7 +187,8 @@ TEST_F(LedgerTest, StoppedJobIsDisplacedOnlyForAServiceAndIfTheHostHasTheMemory)
   };
   EXPECT_GT(newcomers_pages(channel::Class::latency, kFrames), 3900);
   EXPECT_LT(newcomers_pages(channel::Class::latency, 0), 1000);
-  EXPECT_LT(newcomers_pages(channel::Class::batch, kFrames), 1000);
+  EXPECT_GT(newcomers_pages(channel::Class::batch, kFrames), 3900);
+  EXPECT_LT(newcomers_pages(channel::Class::batch, 0), 1000);
 }
 
 TEST_F(LedgerTest, StoppedJobIsReportedWhileItCannotBeDisplaced) {
@@ -203,7 +204,7 @@ TEST_F(LedgerTest, StoppedJobIsReportedWhileItCannotBeDisplaced) {
     cache_->displace_stopped_jobs([] { return 0; });
     ASSERT_EQ(cache_->holdups().size(), 1) << step;
   }
-  EXPECT_EQ(cache_->holdups().front().service, "newcomer");
+  EXPECT_EQ(cache_->holdups().front().waiter, "newcomer");
   EXPECT_EQ(cache_->holdups().front().holder, "sleeper");
   cache_->displace_stopped_jobs([] { return kFrames; });
   EXPECT_TRUE(cache_->holdups().empty());

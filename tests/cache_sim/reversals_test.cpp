@@ -1,4 +1,4 @@
-// The controller alone, on a host where the time of a miss swings, and every floor with it.
+// How often quotas change direction on a crowded host.
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -7,6 +7,7 @@
 
 #include "base/dice.h"
 #include "host/cache/control/controller.h"
+#include "sim_host.h"
 
 namespace farfence::cache_sim {
 namespace {
@@ -30,7 +31,8 @@ struct WatchedRun {
   }
 };
 
-// In five minutes, after one to settle.
+// The controller alone, on a host where the time of a miss swings, and every floor with it. In five minutes,
+// after one to settle.
 int most_reversals(uint64_t seed) {
   host::Controller controller(kFrames, {});
   Dice dice(seed);
@@ -57,6 +59,46 @@ int most_reversals(uint64_t seed) {
 // Each minute it may turn once as it likes, and once more to get its fair share back.
 TEST(Controller, HoldsQuotasWhileFloorsSwing) {
   for (const uint64_t seed : {1, 2}) EXPECT_LE(most_reversals(seed), 2 * 5 + 1) << "seed " << seed;
+}
+
+// A move counts once it has gone a twentieth of the share. A rise from below the share is no reversal.
+struct WatchedQuota {
+  uint64_t furthest = 0;
+  int direction = 0;
+  int reversals = 0;
+
+  void follow(uint64_t quota, uint64_t share) {
+    const int moved = quota > furthest ? 1 : -1;
+    if (moved != direction && std::max(quota, furthest) - std::min(quota, furthest) <= share / 20) return;
+    if (std::exchange(direction, moved) == -moved && (moved < 0 || furthest >= share)) ++reversals;
+    furthest = quota;
+  }
+};
+
+TEST(Controller, ReversesTheQuotasOf48SteadyProgramsOnceAMinuteAtMost) {
+  constexpr uint32_t kMebibyte = 256;
+  constexpr uint64_t kCache = uint64_t{512} * kMebibyte;
+  std::vector<bench::Program> programs;
+  for (uint32_t i = 0; i < kRuns; ++i) {
+    programs.push_back({.name = std::to_string(i),
+                        .shape = bench::Shape::hot_set,
+                        .pages = 40 * kMebibyte,
+                        .rate = 4000,
+                        .hot = (6 + i % 6 * 4) * kMebibyte,
+                        .seed = i + 1,
+                        .latency = i % 3 == 0});
+  }
+  const auto host = make_sim_host({kCache});
+  host->start(programs);
+  host->run_for(70s);
+  std::vector<WatchedQuota> quotas;
+  for (const bench::Progress& progress : host->progress()) quotas.push_back({progress.quota});
+  for (Duration time{}; time < 3min; time += 100ms) {
+    host->run_for(100ms);
+    for (size_t i = 0; const bench::Progress& progress : host->progress())
+      quotas[i++].follow(progress.quota, kCache / kRuns);
+  }
+  EXPECT_LE(std::ranges::max(quotas, {}, &WatchedQuota::reversals).reversals, 3);
 }
 
 }  // namespace

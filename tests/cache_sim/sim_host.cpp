@@ -31,7 +31,7 @@ class SimProgram {
         think_time_(program.shape == bench::Shape::idle ? 0 : std::llround(1e9 / program.rate)) {
     actors_.emplace_back(SimProcess(*run_, program.pages + program.buffer_pages, now),
                          make_pattern(program, 0), now);
-    actors_.front().process.account().set_pid(pid);
+    actors_.front().process.account().set_pid(pid, /*evictor_tid=*/0);
   }
 
   void run_until(Instant end) {
@@ -100,7 +100,7 @@ class SimHost final : public bench::Testbed {
       : cache_(must(host::Cache::create(
             {.bytes = spec.cache_frames * kPageBytes,
              .damping = spec.damping,
-             .processor_time = [this](int pid) {
+             .processor_time = [this](int pid, int) {
                return std::ranges::find(programs_, pid, &SimProgram::pid)->processor_time();
              }}))) {}
 

@@ -67,9 +67,10 @@ void Account::take_over() {
   books_.ledger.take_over(member_, recorded_debt_);
 }
 
-void Account::set_pid(int pid) {
+void Account::set_pid(int pid, int evictor_tid) {
   const std::scoped_lock lock(books_.mutex);
   pid_ = member_.pid = pid;
+  evictor_tid_ = evictor_tid;
 }
 
 void Account::report(const FrameUsage& usage) {
@@ -113,9 +114,12 @@ void Account::update_member() {
                           }) < run.stated_headroom;
   if (inherited_ > 0 && total_admitted_ == 0) return;  // Its partition is still entering those pages.
   member_.scanning = gauge_.behaviour() == Behaviour::scanning;
+  member_.filling = gauge_.behaviour() == Behaviour::filling;
   // Pinned pages are queued again for each try at evicting them, which shows no use.
   member_.valued =
       std::min(gauge_.claimed_frames(), member_.pins == 0 ? kUnlimited : minus_or_zero(held(), member_.pins));
+  // No probe takes a page of a reservation, so only this shows that its relatives have more use for its part.
+  if (run.divided && gauge_.is_asleep()) member_.valued = 0;
   if (!member_.is_copy()) return;
   member_.earned = kWorkingMinimum + 2 * minus_or_zero(total_admitted_, inherited_);
   // A worker that always hits faults nothing in.

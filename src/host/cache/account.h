@@ -50,7 +50,7 @@ class Account final : public FrameAccount {
   Copying ask_to_copy() override;
   void end_grace() override;
   void take_over() override;
-  void set_pid(int pid) override;
+  void set_pid(int pid, int evictor_tid) override;
   void report(const FrameUsage& usage) override;
 
   std::unique_ptr<PagePolicy> make_policy();
@@ -71,6 +71,8 @@ class Account final : public FrameAccount {
   };
   // Since the last call.
   Stalls take_stalls();
+  [[nodiscard]] int pid() const { return pid_; }
+  [[nodiscard]] int evictor_tid() const { return evictor_tid_; }
   [[nodiscard]] Member& member() { return member_; }
   [[nodiscard]] Gauge& gauge() { return gauge_; }
 
@@ -82,6 +84,7 @@ class Account final : public FrameAccount {
   LockedLedger& books_;
   Member& member_;
   std::atomic<int> pid_;
+  std::atomic<int> evictor_tid_;
   uint64_t seed_;
   uint64_t inherited_;
   uint64_t recorded_debt_;  // By an earlier daemon.

@@ -10,6 +10,7 @@
 
 #include "base/result.h"
 #include "channel/attach.h"
+#include "host/cache/control/processor_use.h"
 #include "host/cache/frame_account.h"
 #include "host/cache/member_record.h"
 #include "host/cache/page_policy.h"
@@ -32,7 +33,7 @@ struct CacheOptions {
   bool fence = true;  // Without it, all partitions share one first-in-first-out queue.
   std::vector<StandingReservation> standing;
   bool damping = true;  // Without it, quotas follow each epoch's curves at once. For comparison.
-  std::function<Duration(int pid)> processor_time = [](int) { return Duration(); };
+  ProcessorClock processor_time = [](int, int) { return Duration(); };
 };
 
 // Whoever opens a run.
@@ -49,9 +50,9 @@ struct Shortfall {
   uint64_t granted_bytes = 0;
 };
 
-// A service is short of its quota, while a run that is stopped, or whose pages cannot leave, keeps too much.
+// A run is short of its quota, while another that is stopped, or whose pages cannot leave, keeps too much.
 struct Holdup {
-  std::string service;
+  std::string waiter;
   std::string holder;
   uint64_t bytes = 0;
 };
@@ -153,10 +154,10 @@ class Cache {
   // Every process has been taken over, so the frames that are free now are nobody's.
   virtual void finish_restoring() = 0;
   [[nodiscard]] virtual std::vector<Shortfall> shortfalls() = 0;
-  // If a service is short of its quota, what stopped batch runs fail to give up becomes their debt. As with
+  // If a run is short of its quota, what stopped ones fail to give up becomes their debt. As with
   // `displace_neighbours`, the host must have the memory. `spare` is asked only then.
   virtual void displace_stopped_jobs(const std::function<uint64_t()>& spare) = 0;
-  // Those that its last call left. Services are never displaced for this.
+  // Those that its last call left.
   [[nodiscard]] virtual std::vector<Holdup> holdups() = 0;
   // As CacheRun::explain, for the last such run that ended. Null if none is remembered.
   [[nodiscard]] virtual nlohmann::json explain_ended(

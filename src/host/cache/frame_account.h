@@ -80,7 +80,7 @@ class FrameAccount {
   // The pages that it joined with are its own, from an earlier daemon, and not a parent's.
   virtual void take_over() = 0;
   // A child of fork joins before its number is known.
-  virtual void set_pid(int pid) = 0;
+  virtual void set_pid(int pid, int evictor_tid) = 0;
 
   virtual void report(const FrameUsage& usage) = 0;
 };

@@ -149,9 +149,11 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
     batch_upkeep.set_marks_work(work);
   });
   Processes processes(state, runs, fleet, link, **threads);
-  Admission admission(runs, processes, fleet.reservations, controller_bell, options.user_reserve_limit_bytes);
   Bell cgroups_bell;
   MemoryCgroups cgroups([&] { cgroups_bell.ring(); });
+  cache.report_growth_to([&](int pid) { cgroups.note_growth(pid); });
+  Admission admission(runs, processes, fleet.reservations, cgroups, controller_bell,
+                      options.user_reserve_limit_bytes);
   fleet.set_own_address(address);
   const auto watcher =
       keep_ticking("fleet", fleet_bell, (*port)->fd(), [&, announced = uint64_t{0}]() mutable {
@@ -241,7 +243,10 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
   const absl::Cleanup before_the_last_word = [] { await_log(); };
   claim_resources();
   CacheOptions cache_options = options.cache;
-  cache_options.processor_time = [](int pid) { return processor_time_of(pid).value_or(Duration()); };
+  cache_options.processor_time = [](int pid, int left_out) {
+    return (left_out == 0 ? processor_time_of(pid) : processor_time_without(pid, left_out))
+        .value_or(Duration());
+  };
   const auto cache = Cache::create(cache_options);
   FARFENCE_TRY(cache);
   const auto state =

@@ -52,7 +52,6 @@ def test_a_program_that_forks_just_after_it_has_grown(make_cgroup, make_rig):
         assert_no_kill(cgroup, job, "write")
 
 
-@pytest.mark.known_bug("unmounted-cgroups-are-guessed", **shows_a_kill)
 def test_a_program_in_the_cgroup_of_a_daemon_that_has_none_mounted(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="192M"), make_cgroup(320)
     rig.wrap("host0", inside(cgroup) + WITHOUT_CGROUPS)
@@ -109,7 +108,6 @@ def test_the_workers_of_a_service_that_has_reserved_most_of_it(make_cgroup, make
     assert_no_kill(cgroup, service, "child 12; repeat; write-any 8; sleep 20", seconds=4, refusal="ENOMEM")
 
 
-@pytest.mark.known_bug("locks-are-granted-beyond-the-room", shows="the helper ended with status 137")
 def test_a_helper_that_locks_more_than_the_reservation_leaves(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="512M"), make_cgroup(256)
     service = Actor(rig, "service", "fill 180", "delegate", "map 80", cgroup=cgroup, reserve="180M")

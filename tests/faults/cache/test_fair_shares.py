@@ -7,7 +7,7 @@ import pytest
 from actors import Actor, Service
 from cache.test_reservations_in_cgroups import SERVE
 from fleets import holds_within, problems
-from local_cluster import MiB, wait_until
+from local_cluster import wait_until
 from tenants import assert_comes_to, assert_keeps
 
 
@@ -26,7 +26,6 @@ def test_a_service_that_writes_as_fast_as_its_link_allows_makes_room_for_another
     assert "CACHE_HELD" not in problems(rig), "the writer is taken for stopped"
 
 
-@pytest.mark.known_bug("stopped-run-starves-the-next", shows="it got only", depends_on_timing=True)
 @pytest.mark.parametrize("kind", [Actor, Service], ids=["jobs", "services"])
 def test_a_run_gets_its_share_beside_a_stopped_one_of_its_own_class(rig, kind):
     first = kind(rig, "first", "fill 100", "thread; repeat; read-any")
@@ -36,7 +35,6 @@ def test_a_run_gets_its_share_beside_a_stopped_one_of_its_own_class(rig, kind):
     assert_comes_to(second.mib, 14, patience=6)
 
 
-@pytest.mark.known_bug("sleeping-workers-take-a-neighbours-share", shows="it kept only", depends_on_timing=True)
 def test_a_jobs_sleeping_workers_leave_a_service_its_share(make_rig):
     rig = make_rig(cache="16M")
     service = Service(rig, "service", "fill 7", SERVE, attach="at-once")
@@ -45,7 +43,6 @@ def test_a_jobs_sleeping_workers_leave_a_service_its_share(make_rig):
     assert_keeps(service.mib, 6, seconds=5)
 
 
-@pytest.mark.known_bug("locks-are-granted-beyond-the-room", shows="MiB are resident")
 def test_the_small_locks_of_many_runs_stay_within_the_cache_and_its_headroom(make_rig):
     rig = make_rig(cache="50M")
     jobs = [Actor(rig, f"job{number}", "map 3", attach="at-once") for number in range(32)]
@@ -55,7 +52,6 @@ def test_the_small_locks_of_many_runs_stay_within_the_cache_and_its_headroom(mak
         f"{sum(job.mib() for job in jobs):.0f} MiB are resident"
 
 
-@pytest.mark.known_bug("idleness-is-misjudged", shows="it kept only", depends_on_timing=True)
 def test_a_service_with_little_work_keeps_its_pages_from_a_job_that_would_gain_little(make_rig):
     rig = make_rig(cache="128M")
     service = Service(rig, "service", "fill 100", "thread; repeat; read-any; sleep 400000")
@@ -64,39 +60,9 @@ def test_a_service_with_little_work_keeps_its_pages_from_a_job_that_would_gain_l
     assert_keeps(service.mib, 93, seconds=30)
 
 
-@pytest.mark.known_bug("idleness-is-misjudged", shows="the parent still has", depends_on_timing=True)
 def test_a_parent_that_only_waits_leaves_a_divided_reservation_to_its_workers(make_rig):
     """The workers need 52 of its 64 MiB."""
     rig = make_rig(cache="256M")
     parent = Actor(rig, "server", "fill 64", "child 2; fill 26; repeat; read-any 0 40; sleep 5000",
                    "sleep 2000000; read-any 0 3000", reserve="64M", limit="64M", divide_reservation=True)
     assert holds_within(30, lambda: parent.mib() <= 13), f"the parent still has {parent.mib():.0f} MiB"
-
-
-def count_reversals(quotas, share):
-    """A move counts once it has gone a twentieth of the share. A rise from below the share is no reversal."""
-    turns, furthest, rises = [], quotas[0], None
-    for quota in quotas:
-        if rises == (quota > furthest):
-            furthest = quota
-        elif abs(quota - furthest) > share / 20:
-            turns.append(rises or (rises is False and furthest >= share))
-            rises, furthest = quota > furthest, quota
-    return sum(turns)
-
-
-@pytest.mark.known_bug("quotas-reverse-often", shows="a quota keeps reversing", depends_on_timing=True)
-def test_the_quotas_of_48_steady_programs_settle(make_rig):
-    rig = make_rig(cache="512M", donor_mib=3072, unbacked=True)
-    programs = [(Actor if number % 3 else Service)(rig, f"p{number}", "fill 40", wait="sleep") for number in range(48)]
-    for number, program in enumerate(programs):
-        program.do(f"thread; repeat; read-any; read-any {6 + number % 6 * 4} 32; sleep 8000")
-    time.sleep(70)  # For the quotas to settle.
-    history = []
-
-    def most_reversals():
-        history.append({partition["name"]: partition["quota_bytes"] for partition in rig.partitions()})
-        return max(count_reversals([quotas[name] for quotas in history if quotas], 512 * MiB / 48)
-                   for name in history[0])
-
-    assert not holds_within(60, lambda: most_reversals() > 2), "a quota keeps reversing"

@@ -17,7 +17,6 @@ def assert_whole(service, mib):
     assert holds_within(1, lambda: service.mib() >= mib), f"it is {(mib - service.mib()) * 256:.0f} pages short"
 
 
-@pytest.mark.known_bug("memory-calls-leave-a-reservation-short", shows="pages short", depends_on_timing=True)
 def test_a_reservation_is_whole_after_mremap(rig):
     service = Actor(rig, "service", "fill 48", reserve="16M", limit="16M")
     assert_comes_to(service.mib, 16)
@@ -26,7 +25,6 @@ def test_a_reservation_is_whole_after_mremap(rig):
         assert_whole(service, 16)
 
 
-@pytest.mark.known_bug("memory-calls-leave-a-reservation-short", shows="pages short", depends_on_timing=True)
 def test_a_reservation_is_whole_after_the_daemon_died_in_mprotect(make_rig):
     rig = make_rig(cache="128M")
     for attempt in range(1, 6):
@@ -51,7 +49,6 @@ def test_a_service_that_fits_its_cgroup_keeps_its_pages_through_a_restart(make_c
         assert_keeps(service.mib, 187, seconds=1)
 
 
-@pytest.mark.known_bug("restart-takes-a-services-pages", shows="it kept only", depends_on_timing=True)
 def test_a_service_keeps_its_pages_from_jobs_through_a_restart(make_rig):
     rig = make_rig(cache="128M")
     service = Service(rig, "service", "fill 100", SERVE)

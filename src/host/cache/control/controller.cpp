@@ -44,7 +44,8 @@ bool would_miss(const Tenant& tenant, uint64_t frames, double share) {
 bool is_short(const Tenant& tenant) { return would_miss(tenant, tenant.quota, kMissesOfAShortService); }
 
 bool uses_last(const Tenant& tenant, uint64_t frames) {
-  return would_miss(tenant, minus_or_zero(tenant.quota, frames), kMissesOnUnusedFrames);
+  const uint64_t left = minus_or_zero(tenant.quota, frames);
+  return left < tenant.unmeasured || would_miss(tenant, left, kMissesOnUnusedFrames);
 }
 
 // The tenant with the lowest score among those that qualify, or null.

@@ -8,8 +8,9 @@
 
 namespace farfence::host {
 
-// A process's processor time so far, or zero if that is not known.
-using ProcessorClock = std::function<Duration(int pid)>;
+// A process's processor time so far, without that of the thread `left_out` unless that is 0. Zero if it is
+// not known.
+using ProcessorClock = std::function<Duration(int pid, int left_out)>;
 
 // The processor time of a run whose processes come and go.
 class ProcessorUse {
@@ -20,7 +21,7 @@ class ProcessorUse {
     before.swap(totals_);
     Duration used{};
     for (const int pid : pids) {
-      const Duration total = totals_[pid] = clock(pid);
+      const Duration total = totals_[pid] = clock(pid, 0);
       if (before.contains(pid) && total > before[pid]) used += total - before[pid];
     }
     return used;

@@ -24,6 +24,11 @@ Gauge::Trust trust_in(const RunEntry& run, const Tenant& tenant) {
   return {.buffers = tenant.fair_share, .filled = run.is_unreserved_service() ? tenant.fair_share : 0};
 }
 
+// Needs the ledger's lock.
+void adopt_quota(SteeredRun& steered) {
+  if (std::exchange(steered.run->is_taken_over, false)) steered.tenant.quota = steered.run->quota;
+}
+
 }  // namespace
 
 Behaviour SteeredRun::behaviour() const {
@@ -58,6 +63,7 @@ bool Steering::tick(Instant now) {
   const std::scoped_lock lock(books_.mutex);
   for (SteeredRun& steered : runs_) {
     steered.trust = trust_in(*steered.run, steered.tenant);
+    adopt_quota(steered);
     steered.run->quota = steered.tenant.quota;
     steered.run->fair_share = steered.tenant.fair_share;
     for (Account* account : steered.accounts) account->update_member();
@@ -104,6 +110,8 @@ void Steering::measure(SteeredRun& steered, uint64_t counted_misses, Duration el
   uint64_t whole = 0;
   for (Account* account : steered.accounts) {
     Gauge& gauge = account->gauge();
+    if (const int pid = account->pid(); pid > 0 && gauge.wants_processor_time(now_))
+      gauge.note_processor_time(processor_clock_(pid, account->evictor_tid()), now_);
     processes.emplace_back(gauge.read(now_, kEpochsRemembered * controller_.epoch()),
                            gauge.valued_pages() + 1);
     pages += processes.back().second;
@@ -163,6 +171,7 @@ uint64_t Steering::read_terms() {
     uint64_t demand = 0;
     uint64_t valued = 0;
     uint64_t pins = 0;
+    adopt_quota(steered);
     steered.terms = SteeredRun::Terms::of(run);
     steered.pids.clear();
     for (const Member& member : run.members) {
@@ -176,7 +185,12 @@ uint64_t Steering::read_terms() {
     steered.tenant.limit = std::min(run.stated_limit, std::max(run.room.now, run.room.fair_share));
     steered.tenant.usable = std::min(demand, with_room_to_grow(valued, window));
     uint64_t in_use = 0;
-    for (const Account* account : steered.accounts) in_use += account->pages_in_use();
+    uint64_t unmeasured = 0;
+    for (Account* account : steered.accounts) {
+      in_use += account->pages_in_use();
+      if (account->gauge().is_too_quiet_to_measure()) unmeasured += account->pages_in_use();
+    }
+    steered.tenant.unmeasured = with_slack(unmeasured);
     steered.tenant.in_use = in_use == 0 ? 0 : std::min(demand, with_room_to_grow(in_use, window));
     steered.tenant.scanning = steered.behaviour() == Behaviour::scanning && valued + pins < 2 * window;
     if (steered.behaviour() == Behaviour::scanning) ++steered.scanning_lead;

@@ -41,10 +41,11 @@ struct Tenant {
   uint64_t least = 0;  // Its reservation, or a read-ahead window.
   uint64_t limit = 0;
   uint64_t held = 0;
-  double whole = 0;       // What would have held all its pages lately.
-  uint64_t usable = 0;    // More than this it could not fill soon.
-  uint64_t in_use = 0;    // For a service: what it needs for the pages that probes have not shown to be idle.
-  bool scanning = false;  // And with next to no pages that it reuses.
+  double whole = 0;     // What would have held all its pages lately.
+  uint64_t usable = 0;  // More than this it could not fill soon.
+  uint64_t in_use = 0;  // For a service: what it needs for the pages that probes have not shown to be idle.
+  uint64_t unmeasured = 0;  // Of that: for pages that are touched too seldom for a curve.
+  bool scanning = false;    // And with next to no pages that it reuses.
   bool latency = false;
   Curve measured;  // Stall time for each unit of running time.
   // The same from evidence alone: no page is presumed to be used, and one that is read ahead counts as a

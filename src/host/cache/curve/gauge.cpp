@@ -16,6 +16,11 @@ constexpr Duration kPeakMemory = 10s;
 constexpr Duration kTrialInterval = 1min;
 constexpr Duration kIdleTime = 10s;
 constexpr uint64_t kIdleProbes = 32;
+constexpr Duration kTimingInterval = 2s;
+// A service that still runs may only be quiet. It loses this share of its pages to probes, until it would
+// have touched some.
+constexpr double kShareProbedPerSecond = 0.00025;
+constexpr double kIdleExposure = 10;
 
 // A probe costs its process at most one miss.
 constexpr double kFirstProbes = 64;
@@ -41,6 +46,7 @@ void Gauge::watch_probe(Page page, Instant now) {
   const std::scoped_lock lock(mutex_);
   probes_.watch(page, probe_clock(now), kProbePatienceSeconds / Evidence::kSeconds, dice_);
   ++probes_unanswered_;
+  seldom_answered_ = std::min(seldom_answered_ + 1, 4 * kIdleProbes);
 }
 
 void Gauge::on_return(Page page, Instant now) {
@@ -49,12 +55,21 @@ void Gauge::on_return(Page page, Instant now) {
   probes_.end(page, probe_clock(now), true);
   last_return_ = now;
   probes_unanswered_ = 0;
+  exposure_ = 0;
+  seldom_answered_ -= std::min(seldom_answered_, kIdleProbes / 2);
 }
 
 void Gauge::stop_watching(Page page, Instant now) {
   const std::scoped_lock lock(mutex_);
   victims_.end(page, victim_clock(), false);
   probes_.end(page, probe_clock(now), false);
+}
+
+// Further evictors may use its processor time, so only a fault ends its sleep.
+void Gauge::note_processor_time(Duration total, Instant now) {
+  next_timing_ = now + kTimingInterval;
+  if (std::exchange(processor_time_, total) != total) last_ran_ = now;
+  if (total != Duration() && now - last_ran_ > kIdleTime) is_asleep_ = true;
 }
 
 void Gauge::classify(Instant now, const Trust& trust) {
@@ -75,8 +90,11 @@ void Gauge::classify(Instant now, const Trust& trust) {
     recent_ = {recent_.misses / 2, recent_.scanned / 2, recent_.filled / 2};
 
   std::unique_lock lock(mutex_);
-  const bool idle =
-      probes_unanswered_ >= kIdleProbes && now - std::max(last_return_, last_traffic_) > kIdleTime;
+  const bool is_silent = now - std::max(last_return_, last_traffic_) > kIdleTime;
+  is_asleep_ &= is_silent;
+  is_too_quiet_ = seldom_answered_ >= kIdleProbes && exposure_ < kIdleExposure &&
+                  processor_time_ != Duration() && !is_asleep_;
+  const bool idle = is_silent && probes_unanswered_ >= kIdleProbes && !(is_trusted_ && is_too_quiet_);
   lock.unlock();
   if (recent_.scanned >= kTrialPages / 4 + 8 * recent_.misses) {
     behaviour_ = Behaviour::scanning;
@@ -113,6 +131,8 @@ bool Gauge::schedule_probes(Duration elapsed, bool frames_contested) {
   double affordable = kMostProbesPerSecond * to_seconds(elapsed);
   double rate = std::min(kProbesPerMiss * miss_rate_, kMostProbesPerSecond);
   if (frames_contested && valued_pages_ > kTrialPages) {
+    if (is_trusted_ && is_too_quiet_)
+      rate = std::min(kShareProbedPerSecond * static_cast<double>(valued_pages_), kMostProbesPerSecond);
     rate = std::clamp(kProbesPerTouch * touch_rate_, std::max(rate, kFewestProbesPerSecond),
                       kMostProbesPerSecond);
     if (!std::exchange(ever_contested_, true)) probe_credit_ += kFirstProbes;
@@ -144,6 +164,7 @@ Gauge::Reading Gauge::read(Instant now, Duration memory) {
   const double fade = std::exp(-elapsed / to_seconds(memory)) * std::min(resized, 1 / resized);
 
   std::unique_lock lock(mutex_);
+  exposure_ += elapsed * static_cast<double>(probes_unanswered_) / pages;
   victims_.advance(victim_clock(), misses > 0 ? fade : 1);
   probes_.advance(probe_clock(now), probes_.watched() > 0 || last_return_ > now - memory ? fade : 1);
   Evidence evidence{pages, miss_rate_, victims_.survival(0), probes_.survival(1)};

@@ -57,6 +57,9 @@ class Gauge {
     Curve witnessed;  // It is not, and pages that a scan fetches count at every size.
   };
 
+  // All that the program's own threads have used so far, or zero if that is not known.
+  [[nodiscard]] bool wants_processor_time(Instant now) const { return now >= next_timing_; }
+  void note_processor_time(Duration total, Instant now);
   // Cheap enough for every tick.
   void classify(Instant now, const Trust& trust);
   // True if it has made probes due. A process whose frames nobody else wants gets few, or none.
@@ -65,6 +68,10 @@ class Gauge {
   Reading read(Instant now, Duration memory);
 
   [[nodiscard]] Behaviour behaviour() const { return behaviour_; }
+  // Hardly any probe comes back, but so few are out that it may still use all its pages.
+  [[nodiscard]] bool is_too_quiet_to_measure() const { return is_too_quiet_; }
+  // It has long used no processor time, and has not faulted since.
+  [[nodiscard]] bool is_asleep() const { return is_asleep_; }
   // The resident pages that may be used again, as opposed to those that a scan has left behind.
   [[nodiscard]] uint64_t valued_pages() const { return valued_pages_; }
   // What it has lately needed beyond its pages: for read-ahead, and for memory that it soon freed.
@@ -112,6 +119,8 @@ class Gauge {
   ReturnTimes probes_;
   Instant last_return_;
   uint64_t probes_unanswered_ = 0;
+  uint64_t seldom_answered_ = 0;  // Rises with each probe, and falls faster with each return.
+  double exposure_ = 0;           // How often one random touch a second would have found one of those.
 
   // The controller's own.
   Traffic total_;
@@ -121,6 +130,11 @@ class Gauge {
   Instant freeing_until_;
   Instant filling_until_;
   Instant last_traffic_;
+  Duration processor_time_{};
+  Instant next_timing_;
+  Instant last_ran_;
+  bool is_too_quiet_ = false;
+  bool is_asleep_ = false;
   Behaviour behaviour_ = Behaviour::reusing;
   uint64_t valued_spent_ = 0;
   uint64_t valued_pages_ = 0;

@@ -94,6 +94,7 @@ struct Member {
       0;  // Pages that its cgroups keep room for, while its children have no frames for them.
 
   bool scanning = false;
+  bool filling = false;
   uint64_t valued = 0;  // Resident pages that may be used again, as opposed to a scan's leavings.
   // A child of fork competes with its relatives only for about as many frames as it has faulted in itself,
   // since the rest are copies. That ends when it takes the place of one that leaves.
@@ -137,9 +138,12 @@ struct RunEntry {
   bool overdue = false;  // It is gathering, and has found no frames but those of services.
   std::string refusal;
 
-  uint64_t quota = 0;  // By the controller. What the run does not use of it goes to others.
+  uint64_t quota = 0;          // By the controller. What the run does not use of it goes to others.
+  bool is_taken_over = false;  // And the controller has yet to learn of its quota.
   uint64_t fair_share = 0;
   uint64_t allowance = 0;  // Of its members together.
+  // The working minimums that its share has no room for. Like local memory, they lie beside the cache.
+  uint64_t beside_cache = 0;
   uint64_t changes = 0;  // Pages that its parents had copied or brought in, by the time of their last forks.
   std::list<Member> members;
   Member* owner = nullptr;
@@ -168,7 +172,9 @@ struct RunEntry {
   // The allowance of the members that may use the escrow.
   [[nodiscard]] uint64_t covered() const { return owner != nullptr ? owner->allowance : allowance; }
   [[nodiscard]] uint64_t unused_escrow() const { return minus_or_zero(escrow, covered()); }
-  [[nodiscard]] uint64_t charge() const { return allowance + unused_escrow(); }
+  [[nodiscard]] uint64_t charge() const {
+    return std::max(minus_or_zero(allowance + unused_escrow(), beside_cache), escrow);
+  }
   [[nodiscard]] uint64_t childrens_debt() const {
     return sum_of(members, [](const Member& member) { return member.is_copy() ? member.debt : 0; });
   }

@@ -9,21 +9,30 @@ namespace farfence::host {
 namespace {
 
 constexpr Duration kDemandMemory = 1s;
+constexpr Duration kSlowGrowthMemory = 1min;
 constexpr Duration kOverdraftMemory = 1s;
 constexpr Duration kPinMemory = 10s;
 // How long a member may stay over its target, giving nothing back, before its neighbours make up for it.
 constexpr Duration kPatienceWhileGathering = 25ms;
 constexpr Duration kPatience = 500ms;
 constexpr Duration kServicesYieldAfter = 1s;  // Without a frame, though stalled members might be displaced.
-constexpr Duration kJobsYieldAfter = 1s;      // In which a job has given up none of the frames that it owes.
-constexpr Duration kGatheringTimeout = 2s;    // Without a single frame given up.
+constexpr Duration kStoppedAfter = 1s;      // In which a member has given up none of the frames that it owes.
+constexpr Duration kGatheringTimeout = 2s;  // Without a single frame given up.
 constexpr Duration kHoldsYieldAfter = 250ms;  // In which no neighbour has given a new reservation a frame.
 constexpr Duration kLongestTick = 250ms;
 
 uint64_t overdraft_of(const RunEntry& run) { return sum_of(run.members, &Member::overdraft); }
 
-uint64_t locked_by(const RunEntry& run) {
-  return sum_of(run.members, [](const Member& member) { return member.record->locked.load(); });
+uint64_t locked_by(const RunEntry& run, const Member* left_out = nullptr) {
+  return sum_of(run.members,
+                [&](const Member& member) { return &member == left_out ? 0 : member.record->locked.load(); });
+}
+
+// Those that neither its reservation nor its stated headroom has room for.
+uint64_t locked_beyond_terms(const RunEntry& run) {
+  const uint64_t by_relatives = run.owner != nullptr ? locked_by(run, run.owner) : 0;
+  return minus_or_zero(std::max(minus_or_zero(locked_by(run), run.granted), by_relatives),
+                       run.stated_headroom);
 }
 
 // Takes up to so many frames from the accounts of its cgroups, and returns how many.
@@ -52,9 +61,16 @@ uint64_t displaceable(const Member& member) {
   return minus_or_zero(member.allowance, std::min(member.target, due));
 }
 
-// Pinned pages have a bound of their own, in the overdraft.
-bool is_stopped(const Member& member, Instant now) {
-  return member.pins == 0 && member.stalled && now - member.last_complied > kJobsYieldAfter;
+// What it keeps from others because it is stopped. Pinned pages have a bound of their own, in the overdraft.
+// A service may soon go on, so it loses no more than its quota has.
+uint64_t held_up_by(const Member& member, Instant now) {
+  if (member.pins != 0 || !member.stalled || now - member.last_complied <= kStoppedAfter) return 0;
+  return member.run->latency() ? minus_or_zero(member.allowance, member.target) : displaceable(member);
+}
+
+uint64_t minimums_beyond_share(const RunEntry& run, uint64_t window) {
+  const uint64_t share = minus_or_zero(std::min(run.fair_share, run.stated_limit), run.cost());
+  return minus_or_zero(run.members.size() * kWorkingMinimum, std::max(share, window));
 }
 
 void raise_demand(Member& member, Instant now) {
@@ -122,13 +138,27 @@ bool Ledger::overdraw(Member& member, uint64_t frames, Overdraft reach) {
   return true;
 }
 
+// Locks leave half of the frames that they could take: each run's of its own quota, and all runs' together of
+// the cache and its headroom. But any process may lock a few pages, within its working minimum.
 bool Ledger::lock(Member& member, uint64_t pages) const {
   const RunEntry& run = *member.run;
-  const uint64_t common = std::min(common_headroom(unreserved()), run.cgroups_of(member).now);
-  const uint64_t most = run.stated_headroom + std::max(sum_of(run.members, &Member::target), common) / 2;
-  if (locked_by(run) + pages > most + member.record->locked) return false;
-  member.record->locked = pages;
-  return true;
+  const uint64_t before = member.record->locked.exchange(pages);
+  if (pages <= std::max(before, kWorkingMinimum / 4)) return true;
+
+  const auto fits = [&](const Member* left_out) {
+    const uint64_t out_of_reach = left_out != nullptr ? run.usable_reservation() : 0;
+    const uint64_t quota = minus_or_zero(sum_of(run.members, &Member::target), out_of_reach);
+    const uint64_t common =
+        std::min(common_headroom(unreserved()), minus_or_zero(run.cgroups_of(member).now, out_of_reach));
+    return locked_by(run, left_out) <= run.stated_headroom + std::max(quota, common) / 2;
+  };
+  const uint64_t uncovered = locked_beyond_terms(run);
+  if (fits(nullptr) && (run.may_use_escrow(member) || fits(run.owner)) &&
+      (uncovered == 0 ||
+       sum_of(runs_, locked_beyond_terms) <= (unreserved() + common_headroom(unreserved())) / 2))
+    return true;
+  member.record->locked = before;
+  return false;
 }
 
 // Frames beyond the target go first, since neighbours wait for those. Then go the pages that have no frame.
@@ -163,40 +193,38 @@ void Ledger::confine(RunEntry& run, CacheRun::Part part, Room room) {
 }
 
 void Ledger::displace_neighbours(RunEntry& run, uint64_t spare) {
-  if (run.gathering() && now_ - run.last_gathered >= kPatience) displace(spare, &Member::stalled);
+  if (run.gathering() && now_ - run.last_gathered >= kPatience) displace(spare, displaceable);
 }
 
 std::vector<Holdup> Ledger::holdups() const {
   const auto is_short = [](const RunEntry& run) {
-    return run.is_unreserved_service() && run.allowance < run.quota &&
+    return run.allowance < run.quota &&
            std::ranges::any_of(
                run.members,
                [](const Member& member) { return !member.stalled && member.demand > member.target; });
   };
-  const auto service = std::ranges::find_if(runs_, is_short);
-  if (service == runs_.end()) return {};
+  const auto waiter = std::ranges::find_if(runs_, is_short);
+  if (waiter == runs_.end()) return {};
   std::vector<Holdup> found;
   for (const RunEntry& run : runs_) {
-    const uint64_t frames = sum_of(run.members, [&](const Member& member) {
-      return is_stopped(member, now_) ? displaceable(member) : 0;
-    });
-    if (frames > 0) found.push_back({service->name, run.name, frames * kPageBytes});
+    const uint64_t frames =
+        sum_of(run.members, [&](const Member& member) { return held_up_by(member, now_); });
+    if (frames > 0) found.push_back({waiter->name, run.name, frames * kPageBytes});
   }
   return found;
 }
 
 void Ledger::displace_stopped_jobs(uint64_t spare) {
-  displace(spare, [&](const Member& member) { return !member.run->latency() && is_stopped(member, now_); });
+  displace(spare, [&](const Member& member) { return held_up_by(member, now_); });
 }
 
 // All of a stalled member's excess goes, since running ones would otherwise have to make up for the rest.
-void Ledger::displace(uint64_t spare, const std::function<bool(const Member&)>& is_chosen) {
+void Ledger::displace(uint64_t spare, const std::function<uint64_t(const Member&)>& frames_of) {
   std::vector<std::pair<Member*, uint64_t>> holders;
   uint64_t wanted = unfilled();
   for (RunEntry& other : runs_) {
     for (Member& member : other.members) {
-      if (!is_chosen(member)) continue;
-      holders.emplace_back(&member, displaceable(member));
+      holders.emplace_back(&member, frames_of(member));
       wanted += holders.back().second;
     }
   }
@@ -230,10 +258,11 @@ bool Ledger::tick(Instant now) {
     run.overdue = run.gathering() && (run.overdue || now_ - run.last_gathered > kServicesYieldAfter);
     moving |= run.gathering();
     choose_owner(run);
+    const bool is_within_quota = sum_of(run.members, &Member::target) <= run.quota;
     const uint64_t shared = run.childrens_debt();
     for (Member& member : run.members) {
       member.free_to_copy = std::min(member.free_to_copy, shared);
-      watch(member, patience, now_);
+      watch(member, patience, is_within_quota, now_);
       moving |= member.shared() > 0 || (member.excess() > 0 && !member.stalled) ||
                 (run.divided && member.notice.waiting);
     }
@@ -290,7 +319,7 @@ void Ledger::back_debt(Member& member, uint64_t frames) {
   set_allowance(member, member.allowance + frames);
 }
 
-void Ledger::watch(Member& member, Duration patience, Instant now) {
+void Ledger::watch(Member& member, Duration patience, bool is_within_quota, Instant now) {
   if (now >= member.grace_ends) end_grace(member);
   member.record->inherited_debt = member.is_copy() ? member.debt : 0;
   if (now - member.last_overdrawn >= kPinMemory) member.pins = 0;
@@ -300,7 +329,12 @@ void Ledger::watch(Member& member, Duration patience, Instant now) {
   if (now - member.last_grew > kDemandMemory) {
     // Frames that it leaves empty are those by which a relative's part of a divided reservation would grow.
     const uint64_t needed = member.run->divided ? with_slack(member.notice.held) : kUnlimited;
-    member.demand = std::max(std::min(member.used(), needed), kWorkingMinimum);
+    // One that grows slowly into its quota keeps what it has been offered. Its target would otherwise rise
+    // and fall with each step.
+    const bool is_growing =
+        now - member.last_grew < kSlowGrowthMemory && !member.run->divided && is_within_quota;
+    const uint64_t offered = is_growing ? std::min(member.demand, member.target) : 0;
+    member.demand = std::max({std::min(member.used(), needed), offered, kWorkingMinimum});
     member.growth = 0;
   }
 
@@ -337,6 +371,11 @@ void Ledger::replan() {
   if (shared_queue_) {
     shared_queue_->plan_targets(runs_);
   } else {
+    for (RunEntry& run : runs_) {
+      free_ += static_cast<int64_t>(run.charge());
+      run.beside_cache = minimums_beyond_share(run, window_frames(frames_, runs_.size()));
+      free_ -= static_cast<int64_t>(run.charge());
+    }
     plan_targets(frames_, runs_);
   }
   const bool gathering = std::ranges::any_of(runs_, [&](const RunEntry& run) {

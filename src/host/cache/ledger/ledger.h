@@ -13,7 +13,7 @@ namespace farfence::host {
 
 // Who holds each of the cache's frames. Its owner provides the lock.
 //
-//   free + sum over runs of (allowance + unused escrow) == frames
+//   free + sum over runs of (allowance + unused escrow - working minimums beside the cache) == frames
 //
 // `free` falls below zero only by working minimums, many runs' overdrafts and what a new owner's relatives
 // hold, or when the cache shrinks, and the targets then win those back. Frames in escrow are never lent, so a
@@ -87,9 +87,9 @@ class Ledger {
   // Sets frames aside for its debt, as far as its target and its cgroups go.
   void cover_debt(Member& member);
   void back_debt(Member& member, uint64_t frames);
-  void displace(uint64_t spare, const std::function<bool(const Member&)>& is_chosen);
+  void displace(uint64_t spare, const std::function<uint64_t(const Member&)>& frames_of);
   void choose_heir(const Member& leaver);
-  void watch(Member& member, Duration patience, Instant now);
+  void watch(Member& member, Duration patience, bool is_within_quota, Instant now);
   void give_up_gathering(RunEntry& run);
   void hand_out_free_frames();
   void replan();

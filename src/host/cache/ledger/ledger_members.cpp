@@ -53,6 +53,11 @@ void Ledger::take_over(Member& member, uint64_t recorded_debt) {
   end_grace(member);
   back_debt(member, std::min(member.valued, within_reach(member)));
   if (recorded_debt > 0) member.grace_ends = kNever;
+  // A service starts with the quota that it had. A job must prove its need again.
+  if (RunEntry& run = *member.run; run.latency()) {
+    run.quota = std::max(run.quota, with_slack(run.allowance));
+    run.is_taken_over = true;
+  }
   replan();
 }
 

@@ -19,6 +19,12 @@ uint64_t due_to_pins(const RunEntry& run, uint64_t pins, uint64_t valued, Tier t
   return std::min(run.fair_share + run.stated_headroom, with_room_to_grow(pins + valued, window));
 }
 
+// What a service has just filled is yet to be judged, but it does not make way for a job's new memory.
+uint64_t kept_on_trust(const Member& member, Tier tier) {
+  const bool is_trusted = member.run->latency() && member.filling && !member.is_copy();
+  return tier == Tier::reuse && is_trusted ? member.allowance : 0;
+}
+
 // Each process that divides a reservation needs slack of its own, and may leave its minimum unused.
 uint64_t cost_of_dividing(const RunEntry& run) {
   const uint64_t members = run.members.size();
@@ -36,10 +42,12 @@ class Planner {
 
   void assign() const {
     const auto parts = split_by_tier(unreserved_, runs_, [&](const RunEntry& run, Tier tier) {
-      return claim_beyond_reservation(run, tier);
+      const FrameClaim claim = claim_beyond_reservation(run, tier);
+      return FrameClaim{minus_or_zero(claim.floor, run.beside_cache),
+                        minus_or_zero(claim.ceiling, run.beside_cache)};
     });
     auto part = parts.begin();
-    for (RunEntry& run : runs_) divide(run, run.usable_reservation() + *part++);
+    for (RunEntry& run : runs_) divide(run, run.usable_reservation() + run.beside_cache + *part++);
   }
 
  private:
@@ -61,10 +69,10 @@ class Planner {
 
   [[nodiscard]] FrameClaim need_of(const Member& member, Tier tier) const {
     if (is_fixed(member)) return {member.allowance, member.allowance};
-    const uint64_t worth =
-        std::min({worth_in(tier, member.valued, member.scanning, window_),
-                  tier == Tier::rest ? kUnlimited : member.earned,
-                  member.run->is_relative(member) ? kUnlimited : member.run->stated_limit});
+    const uint64_t worth = std::min(
+        {std::max(worth_in(tier, member.valued, member.scanning, window_), kept_on_trust(member, tier)),
+         tier == Tier::rest ? kUnlimited : member.earned,
+         member.run->is_relative(member) ? kUnlimited : member.run->stated_limit});
     const uint64_t pinned = due_to_pins(*member.run, member.pins, member.valued, tier, window_);
     return {least_for(member),
             std::min({member.demand, std::max(worth, pinned), member.run->room_of(member).now})};
@@ -82,8 +90,10 @@ class Planner {
     for (const Member& member : run.members)
       valued += std::max(member.valued, run.owner == &member ? run.reservation : 0);
     const uint64_t pinned = due_to_pins(run, sum_of(run.members, &Member::pins), valued, tier, window_);
+    const uint64_t trusted =
+        sum_of(run.members, [&](const Member& member) { return kept_on_trust(member, tier); });
     if (tier == Tier::quota || tier == Tier::reuse)
-      sum.ceiling = std::min(sum.ceiling, std::max(with_room_to_grow(valued, window_), pinned));
+      sum.ceiling = std::min(sum.ceiling, std::max({with_room_to_grow(valued, window_), pinned, trusted}));
     if (tier == Tier::quota) sum.ceiling = std::min(sum.ceiling, std::max(run.quota, pinned));
     const uint64_t own = run.usable_reservation();
     // An owner leaves its relatives none of the reservation, so their window lies beyond it.

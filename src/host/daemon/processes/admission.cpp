@@ -4,7 +4,6 @@
 
 #include "base/units.h"
 #include "host/cache/ledger/books.h"
-#include "host/daemon/processes/memory_cgroups.h"
 #include "host/daemon/processes/recorded_runs.h"
 
 namespace farfence::host {
@@ -107,7 +106,8 @@ Admission::Verdict Admission::complete(const std::shared_ptr<Run>& run) {
   const std::lock_guard turn(run->turn);
   if (run->admitted) return {};
   FARFENCE_TRY(reserve_room(*run, runs_.spec_of(*run)));
-  FARFENCE_TRY(await_reservation(*run).map_error(as(Refusal::reservation)));
+  FARFENCE_TRY(
+      await_reservation(*run, run->cache->holding().reserved != 0).map_error(as(Refusal::reservation)));
   FARFENCE_TRY(runs_.grant(*run, runs_.spec_of(*run)).map_error(as(Refusal::host)));
   FARFENCE_TRY(processes_.hold_run(run->record.founder.pid, run).map_error(as(Refusal::host)));
   run->admitted = true;
@@ -146,8 +146,9 @@ Result<> Admission::change(Run& run, const Change& change) {
 }
 
 Result<> Admission::change_share(Run& run, const channel::RunSpec& spec) {
+  const uint64_t before = run.cache->holding().reserved;
   FARFENCE_TRY(ask_for(run, spec));
-  if (Result<> in_hand = await_reservation(run); !in_hand) {
+  if (Result<> in_hand = await_reservation(run, run.cache->holding().reserved > before); !in_hand) {
     FARFENCE_TRY(run.cache->change(runs_.spec_of(run), clock_now()));
     return in_hand;
   }
@@ -232,16 +233,18 @@ Result<> Admission::ask_for(Run& run, const channel::RunSpec& spec) {
   return run.cache->change(spec, clock_now());
 }
 
-Result<> Admission::await_reservation(const Run& run) {
+Result<> Admission::await_reservation(const Run& run, bool is_raised) {
   Instant next_look = clock_now() + kLookForSpareMemoryEvery;
   for (controller_.ring();; std::this_thread::sleep_for(500us)) {
     const Result<bool> in_hand = run.cache->reservation_in_hand();
     FARFENCE_TRY(in_hand);
-    if (*in_hand) return {};
+    if (*in_hand) break;
     if (clock_now() < next_look) continue;
     displace_neighbours(run);
     next_look = clock_now() + kLookForSpareMemoryEvery;
   }
+  if (!is_raised) return {};
+  return cgroups_.await_room({chief_process(run), cache_of(runs_.find(run.record.token))});
 }
 
 void Admission::displace_neighbours(const Run& run) {

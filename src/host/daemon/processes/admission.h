@@ -4,6 +4,7 @@
 
 #include "host/daemon/bell.h"
 #include "host/daemon/cache_change.h"
+#include "host/daemon/processes/memory_cgroups.h"
 #include "host/daemon/processes/processes.h"
 
 namespace farfence::host {
@@ -17,11 +18,12 @@ struct Refused {
 class Admission {
  public:
   // `controller` is rung when the cache needs a tick.
-  Admission(Runs& runs, Processes& processes, Reservations& room, Bell& controller,
+  Admission(Runs& runs, Processes& processes, Reservations& room, MemoryCgroups& cgroups, Bell& controller,
             uint64_t user_reserve_bytes)
       : runs_(runs),
         processes_(processes),
         room_(room),
+        cgroups_(cgroups),
         controller_(controller),
         user_reserve_bytes_(user_reserve_bytes) {}
 
@@ -55,7 +57,7 @@ class Admission {
   // On failure it has what it had.
   Verdict reserve_room(const Run& run, const channel::RunSpec& spec);
   Result<> ask_for_room(const Run& run, const channel::RunSpec& spec);
-  Result<> await_reservation(const Run& run);
+  Result<> await_reservation(const Run& run, bool is_raised);
   // If the host and the run's cgroups have the memory for it.
   void displace_neighbours(const Run& run);
 
@@ -67,6 +69,7 @@ class Admission {
   Runs& runs_;
   Processes& processes_;
   Reservations& room_;
+  MemoryCgroups& cgroups_;
   Bell& controller_;
   const uint64_t user_reserve_bytes_;
   std::mutex revising_;

@@ -78,7 +78,7 @@ ServedProcess::~ServedProcess() {
 void ServedProcess::set_process(int pid, Fd pidfd) {
   pidfd_ = std::move(pidfd);
   pid_ = pid;
-  membership_.frames->set_pid(pid);
+  membership_.frames->set_pid(pid, origin_.replicas->record.client.evictor_tid);
   ended_ = false;
 }
 
