@@ -6,11 +6,11 @@
 #include <memory>
 #include <vector>
 
+#include "host/cache/frame_account.h"
+
 namespace farfence::host {
 
 inline constexpr uint64_t kUnlimited = UINT64_MAX / 4;
-
-constexpr uint64_t minus_or_zero(uint64_t a, uint64_t b) { return a > b ? a - b : 0; }
 
 // What one memory cgroup can still take, in frames. Every grant to a process there is drawn from it, under
 // the ledger's lock. Nothing is paid back: the next look at the cgroup finds what has really come free.
