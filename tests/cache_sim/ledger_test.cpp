@@ -64,6 +64,7 @@ class LedgerTest : public testing::Test {
         for (int i = 0; i < 50; ++i) reader.process.touch(dice_.below(reader.pages), now_);
       }
       next_tick_ = now_ >= next_tick_ ? cache_->tick(now_) : next_tick_;
+      ASSERT_TRUE(cache_->books_balance());
     }
   }
   [[nodiscard]] uint64_t total_allowance() const {
@@ -181,7 +182,7 @@ TEST_F(LedgerTest, StoppedJobIsDisplacedOnlyIfTheHostHasTheMemory) {
     const Reader& newcomer = start(open(unreserved), 4000);
     for (int step = 0; step < 50; ++step) {
       run_for(100ms);
-      cache_->displace_stopped_jobs([&] { return spare; });
+      cache_->displace_stopped_runs([&] { return spare; });
     }
     return newcomer.process.held();
   };
@@ -201,12 +202,12 @@ TEST_F(LedgerTest, StoppedJobIsReportedWhileItCannotBeDisplaced) {
   run_for(3s);
   for (int step = 0; step < 100; ++step) {
     run_for(100ms);
-    cache_->displace_stopped_jobs([] { return 0; });
+    cache_->displace_stopped_runs([] { return 0; });
     ASSERT_EQ(cache_->holdups().size(), 1) << step;
   }
   EXPECT_EQ(cache_->holdups().front().waiter, "newcomer");
   EXPECT_EQ(cache_->holdups().front().holder, "sleeper");
-  cache_->displace_stopped_jobs([] { return kFrames; });
+  cache_->displace_stopped_runs([] { return kFrames; });
   EXPECT_TRUE(cache_->holdups().empty());
 }
 

@@ -123,7 +123,7 @@ class SimHost final : public bench::Testbed {
       now_ = std::min(end, now_ + kSlice);
       for (SimProgram& program : programs_) program.run_until(now_);
       if (now_ < next_tick_) continue;
-      cache_->displace_stopped_jobs([] { return host::kUnlimited; });
+      cache_->displace_stopped_runs([] { return host::kUnlimited; });
       next_tick_ = cache_->tick(now_);
     }
   }

@@ -223,13 +223,13 @@ class HostCache final : public Cache {
     return found;
   }
 
-  void displace_stopped_jobs(const std::function<uint64_t()>& spare) override {
+  void displace_stopped_runs(const std::function<uint64_t()>& spare) override {
     std::unique_lock lock(parts_.books.mutex);
     if (parts_.books.ledger.holdups().empty()) return holdups_.clear();
     lock.unlock();
     const uint64_t frames = spare();
     lock.lock();
-    parts_.books.ledger.displace_stopped_jobs(frames);
+    parts_.books.ledger.displace_stopped_runs(frames);
     holdups_ = parts_.books.ledger.holdups();
   }
 
@@ -241,6 +241,11 @@ class HostCache final : public Cache {
   nlohmann::json explain_ended(const std::function<bool(std::string_view name)>& is_wanted) override {
     const std::scoped_lock lock(parts_.steering_mutex);
     return parts_.steering.explain_ended(is_wanted);
+  }
+
+  bool books_balance() override {
+    const std::scoped_lock lock(parts_.books.mutex);
+    return parts_.books.ledger.balances();
   }
 
   Instant tick(Instant now) override {

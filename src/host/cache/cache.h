@@ -156,12 +156,14 @@ class Cache {
   [[nodiscard]] virtual std::vector<Shortfall> shortfalls() = 0;
   // If a run is short of its quota, what stopped ones fail to give up becomes their debt. As with
   // `displace_neighbours`, the host must have the memory. `spare` is asked only then.
-  virtual void displace_stopped_jobs(const std::function<uint64_t()>& spare) = 0;
+  virtual void displace_stopped_runs(const std::function<uint64_t()>& spare) = 0;
   // Those that its last call left.
   [[nodiscard]] virtual std::vector<Holdup> holdups() = 0;
   // As CacheRun::explain, for the last such run that ended. Null if none is remembered.
   [[nodiscard]] virtual nlohmann::json explain_ended(
       const std::function<bool(std::string_view name)>& is_wanted) = 0;
+  // For tests: whether each running sum of the ledger equals a recount.
+  [[nodiscard]] virtual bool books_balance() = 0;
   // Runs the controller, and returns when to call again.
   virtual Instant tick(Instant now) = 0;
   // No quota changes during `read`. Faults may wait for it, so it must take no lock.

@@ -136,7 +136,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                              .wake = [&] { fleet_bell.ring(); }});
   LinkScheduler link(0);
   if (options.cache.fence) caller.gauge().report_to([&](double rate) { link.set_rate(rate); });
-  Runs runs(cache, options.state_dir,
+  Runs runs(cache, {options.state_dir, options.socket_path},
             {options.process_commit_limit_bytes, options.user_commit_limit_bytes, options.commit},
             options.cache.standing, state.host().losses);
   runs.keep_room_on_donors(fleet.reservations);
@@ -152,8 +152,8 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   Bell cgroups_bell;
   MemoryCgroups cgroups([&] { cgroups_bell.ring(); });
   cache.report_growth_to([&](int pid) { cgroups.note_growth(pid); });
-  Admission admission(runs, processes, fleet.reservations, cgroups, controller_bell,
-                      options.user_reserve_limit_bytes);
+  Admission admission(runs, processes, fleet.reservations, controller_bell, options.user_reserve_limit_bytes,
+                      std::bind_front(&MemoryCgroups::await_room, &cgroups));
   fleet.set_own_address(address);
   const auto watcher =
       keep_ticking("fleet", fleet_bell, (*port)->fd(), [&, announced = uint64_t{0}]() mutable {
@@ -171,7 +171,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
       });
   const auto controller = keep_ticking("controller", controller_bell, -1, [&] {
     runs.tend();
-    cache.displace_stopped_jobs(spare_host_frames);
+    cache.displace_stopped_runs(spare_host_frames);
     const VitalStep step;
     return cache.tick(clock_now());
   });
@@ -192,6 +192,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
     cgroups.take_in({pid, cache_of(run)});
   }));
 
+  options.drop_outdated_changes();
   WaitWatch waits(processes, socket->get());
   StallWatch stalls(processes, (*threads)->pools(), fleet, caller);
   require((*operators_port)
@@ -216,11 +217,13 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   const auto door = Door::open(std::move(*socket), {admission, processes, cgroups, waits, runs.refusals()});
   require(door);
   runs.finish_restoring();
+  runs.update_records();
 
   spdlog::info("host listens on {} with {} of cache; took over {} processes", address,
                format_size(options.cache.bytes), processes.list().size());
   on_ready(address);
   processes.tend([&] {
+    for (const std::string& remark : admission.restore_own_terms()) spdlog::warn("{}", remark);
     signalfd_siginfo signal{};
     while (read(stop, &signal, sizeof signal) < 0) continue;
     if (signal.ssi_signo == SIGUSR1) outlast_programs(runs);

@@ -20,6 +20,7 @@ bool same_for_copies(const DonorView& one, const DonorView& other) {
 
 bool same_but_for_load(DonorView one, const DonorView& other) {
   one.committed_extents = other.committed_extents;
+  one.wanted = other.wanted;
   return one == other;
 }
 
@@ -59,7 +60,6 @@ ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), f
     }
     open_.insert(open_.end(), extent);
     states()[extent].committed = true;
-    states()[extent].shared = stored.shared_since != 0;
     for (size_t slot = 0; slot < kMaxCopies; ++slot) {
       const CopyRef copy = stored.copies[slot];
       if (copy.id == 0) continue;
@@ -81,11 +81,11 @@ ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), f
 }
 
 void ExtentMap::draw_on(SharedRoom room) {
-  if (!std::exchange(run_room_, std::move(room))) run_room_->used += room_counted_;
+  if (!std::exchange(run_room_, std::move(room))) run_room_->used += count_committed();
 }
 
 ExtentMap::~ExtentMap() {
-  count_room(-static_cast<int64_t>(count_with_room()));
+  count_room(-static_cast<int64_t>(count_committed()));
   fleet_.count_single(-static_cast<int64_t>(totals_.single_copy));
   fleet_.count_unchecked(-static_cast<int64_t>(totals_.unchecked));
   if (wanted() == kLeastCopies) return;
@@ -258,7 +258,10 @@ bool ExtentMap::keep_only(Extent extent, const Copies& kept) {
   Copies rest;
   std::ranges::copy_if(spares(extent), std::back_inserter(rest), is_needless);
   std::ranges::copy_if(copies(extent), std::back_inserter(rest), is_needless);
-  if (rest.empty()) return true;
+  return rest.empty() || give_up_once_proven(extent, rest, kept);
+}
+
+bool ExtentMap::give_up_once_proven(Extent extent, const Copies& rest, const Copies& kept) {
   if (!std::ranges::all_of(kept, &Copy::checked)) return false;
   const auto* doubtful =
       std::ranges::find_if(kept, [&](const Copy& copy) { return unread(extent, copy.id()).any(); });
@@ -310,12 +313,6 @@ void ExtentMap::open(Extent extent) {
 void ExtentMap::commit(Extent extent) {
   record_.extents[extent].committed = true;
   states()[extent].committed = true;
-  note_change(extent);
-}
-
-void ExtentMap::set_shared_since(Extent extent, uint64_t fork) {
-  record_.extents[extent].shared_since = fork;
-  states()[extent].shared = fork != 0;
   note_change(extent);
 }
 
@@ -631,7 +628,6 @@ ExtentTotals ExtentMap::totals() const {
 
 ExtentMap::Exposure ExtentMap::exposure_of(Extent extent) const {
   Exposure exposure{.committed = committed(extent), .single = committed(extent) && !safe(extent)};
-  exposure.shared = exposure.committed && shared(extent);
   exposure.unchecked = exposure.committed && std::ranges::any_of(copies_up(extent), &Copy::unchecked);
   if (exposure.committed) exposure.donors = donors_of(extent);
   if (exposure.committed) exposure.holders = holders_of(extent);
@@ -675,32 +671,55 @@ DonorSet ExtentMap::holders_of(Extent extent) const {
   return holders;
 }
 
+void ExtentMap::add_to(ExtentTotals& totals, const Exposure& exposure, int sign) {
+  if (!exposure.committed) return;
+  if ((totals.by_holders[exposure.holders] += sign) == 0) totals.by_holders.erase(exposure.holders);
+  if ((totals.by_donors[exposure.donors] += sign) == 0) totals.by_donors.erase(exposure.donors);
+  totals.committed += sign;
+  totals.single_copy += exposure.single ? sign : 0;
+  totals.sourceless += exposure.sourceless ? sign : 0;
+  totals.unchecked += exposure.unchecked ? sign : 0;
+  totals.missing_third += exposure.missing_third ? sign : 0;
+  for (const DonorIndex donor : std::span(exposure.sole).first(exposure.sole_count)) {
+    if ((totals.sole_copies[donor] += sign) == 0) totals.sole_copies.erase(donor);
+  }
+}
+
 void ExtentMap::count(const Exposure& exposure, int sign) {
-  if (exposure.committed && (totals_.by_holders[exposure.holders] += sign) == 0)
-    totals_.by_holders.erase(exposure.holders);
-  if (exposure.committed && (totals_.by_donors[exposure.donors] += sign) == 0)
-    totals_.by_donors.erase(exposure.donors);
-  totals_.committed += exposure.committed ? sign : 0;
-  totals_.single_copy += exposure.single ? sign : 0;
-  totals_.sourceless += exposure.sourceless ? sign : 0;
-  totals_.unchecked += exposure.unchecked ? sign : 0;
-  totals_.shared += exposure.shared ? sign : 0;
-  if (exposure.committed && wanted() > kLeastCopies) {
-    totals_.missing_third += exposure.missing_third ? sign : 0;
+  if (!exposure.committed) return;
+  add_to(totals_, exposure, sign);
+  if (wanted() > kLeastCopies) {
     out_of_reach_ += int64_t{sign} * exposure.out_of_reach;
     fleet_.thirds().missing += exposure.missing_third ? sign : 0;
     fleet_.thirds().out_of_reach += int64_t{sign} * exposure.out_of_reach;
   }
-  if (exposure.committed && !exposure.shared) count_room(sign);
+  count_room(sign);
   if (exposure.single) fleet_.count_single(sign);
   if (exposure.unchecked) fleet_.count_unchecked(sign);
-  for (const DonorIndex donor : std::span(exposure.sole).first(exposure.sole_count)) {
-    if ((totals_.sole_copies[donor] += sign) == 0) totals_.sole_copies.erase(donor);
+}
+
+// Until a walk has ended, extents count as they were last judged.
+std::optional<ExtentSums> ExtentMap::recount() const {
+  ExtentTotals totals;
+  ExtentSums sums;
+  for (const Extent extent : open_) {
+    const Exposure exposure = walks_.empty() ? exposure_of(extent) : states()[extent].exposure;
+    add_to(totals, exposure, +1);
+    sums += {int{exposure.committed},     int{exposure.single},
+             int{exposure.unchecked},     int{exposure.committed && wanted() > kLeastCopies},
+             int{exposure.missing_third}, exposure.out_of_reach};
   }
+  const bool agree = totals == totals_ && sums.out_of_reach == out_of_reach_;
+  return agree ? std::optional(sums) : std::nullopt;
+}
+
+bool ExtentMap::has_homeless_extent() const {
+  DonorSet none;
+  none.fill(kMaxDonors);
+  return totals_.by_donors.contains(none);
 }
 
 void ExtentMap::count_room(int64_t extents) {
-  room_counted_ += extents;
   if (run_room_) run_room_->used += extents;
   fleet_.count_committed(extents);
   if (wanted() > kLeastCopies) fleet_.thirds().wanted += extents;

@@ -7,8 +7,8 @@ import pytest
 from actors import ACTOR, Actor, Service
 from cache.test_live_settings import set_host
 from fleets import holds_within, problems
-from local_cluster import wait_until
-from runs import tell, terms_of
+from local_cluster import execute, wait_until
+from runs import ask, tell, terms_of
 from stores.test_competing_for_memory import inside
 from tenants import assert_comes_to, assert_keeps, make_cgroup
 
@@ -35,7 +35,6 @@ def test_a_reservation_is_kept_from_a_run_that_enters_the_cgroup_later(make_cgro
     assert_keeps(service.mib, 48, seconds=8)
 
 
-@pytest.mark.known_bug("cgroup-drops-a-granted-reservation", shows="more than the cgroup can hold")
 @pytest.mark.parametrize("neighbour_mib, new_mib", [(48, 120), (0, 200)], ids=["beside another", "detached"])
 def test_set_host_refuses_a_reservation_that_the_cgroup_cannot_hold(make_cgroup, make_rig, neighbour_mib, new_mib):
     rig, cgroup = make_rig(cache="384M", reservations="graph=48M"), make_cgroup(160)
@@ -47,6 +46,20 @@ def test_set_host_refuses_a_reservation_that_the_cgroup_cannot_hold(make_cgroup,
     graph.do("fill 49")
     set_host(rig, "--reserve", f"graph={new_mib}M", check=False)
     assert terms_of(rig, "graph")[0] == 48, "it was granted more than the cgroup can hold"
+
+
+def test_a_reservation_that_does_not_fit_beside_local_memory_is_refused(make_cgroup, rig):
+    cgroup = make_cgroup(96)
+    assert ask(rig.spawn([ACTOR], preexec_fn=cgroup.enter), "fill 60") == "0"
+    refused = execute([*rig.prefix(reserve="48M"), "true"], check=False, preexec_fn=cgroup.enter)
+    assert refused.returncode == 125 and "of local memory" in refused.stderr
+
+
+def test_so_is_one_whose_room_a_stopped_neighbour_holds(make_cgroup, make_rig):
+    rig, cgroup = make_rig(cache="512M"), make_cgroup(128)
+    Actor(rig, "job", "fill 80", cgroup=cgroup).stop()
+    refused = execute([*rig.prefix(reserve="96M"), "true"], check=False, preexec_fn=cgroup.enter)
+    assert refused.returncode == 125 and "processes that are stopped" in refused.stderr
 
 
 def test_headroom_that_is_not_in_use_costs_a_neighbour_nothing(make_cgroup, make_rig):

@@ -214,7 +214,7 @@ std::vector<Holdup> Ledger::holdups() const {
   return found;
 }
 
-void Ledger::displace_stopped_jobs(uint64_t spare) {
+void Ledger::displace_stopped_runs(uint64_t spare) {
   displace(spare, [&](const Member& member) { return held_up_by(member, now_); });
 }
 
@@ -244,7 +244,7 @@ void Ledger::queue_admissions(Member& member, uint64_t pages, uint64_t held, uin
 
 bool Ledger::tick(Instant now) {
   now_ = clock_.read(now);
-  for (RunEntry& run : runs_) gather_what_is_owed(run);
+  gather_what_is_owed();
   release_holds([&](const RunEntry& hold) {
     return now_ >= hold.held_until || std::ranges::any_of(runs_, [&](const RunEntry& run) {
              return run.gathering() && now_ - run.last_gathered > kHoldsYieldAfter;
@@ -273,6 +273,13 @@ bool Ledger::tick(Instant now) {
     for (Member& member : run.members) cover_debt(member);
   }
   return moving;
+}
+
+bool Ledger::balances() const {
+  return free_ + static_cast<int64_t>(sum_of(runs_, &RunEntry::charge)) == static_cast<int64_t>(frames_) &&
+         std::ranges::all_of(runs_, [](const RunEntry& run) {
+           return run.allowance == sum_of(run.members, &Member::allowance);
+         });
 }
 
 uint64_t Ledger::within_reach(const Member& member) const {

@@ -32,7 +32,7 @@ class Ledger {
   void confine(RunEntry& run, CacheRun::Part part, Room room);
   void displace_neighbours(RunEntry& run, uint64_t spare);
   [[nodiscard]] std::vector<Holdup> holdups() const;
-  void displace_stopped_jobs(uint64_t spare);
+  void displace_stopped_runs(uint64_t spare);
   void close(RunEntry& run);
   void take_standing(RunEntry& run);
   void give_up_standing(RunEntry& run);
@@ -56,6 +56,7 @@ class Ledger {
   // True while frames are on the move, when the next tick should come soon.
   bool tick(Instant now);
 
+  [[nodiscard]] bool balances() const;
   [[nodiscard]] uint64_t frames() const { return frames_; }
   [[nodiscard]] bool fenced() const { return !shared_queue_; }
   [[nodiscard]] bool is_full() const { return available() < frames_ / 16; }
@@ -74,7 +75,7 @@ class Ledger {
                                   const std::function<uint64_t(const RunEntry&)>& claim_of) const;
   RunEntry& find_or_add(const channel::RunSpec& spec, const Applicant& applicant);
   void gather(RunEntry& run, uint64_t reservation);
-  void gather_what_is_owed(RunEntry& run);
+  void gather_what_is_owed();
   void move_standing(RunEntry& from, RunEntry& to);
   void remove(RunEntry& run);
   // Oldest first, for as long as `wanted` says so of one.

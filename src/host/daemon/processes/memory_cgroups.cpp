@@ -104,28 +104,41 @@ void MemoryCgroups::take_in(const Tenant& tenant) {
   wake_();
 }
 
-// The wait is counted in steps, so a pause of the daemon uses none of it up.
+// Local memory is awaited too, since it may be that of a process that is ending. The wait is counted in
+// steps, so a pause of the daemon uses none of it up.
 Result<> MemoryCgroups::await_room(const Tenant& tenant) {
   constexpr Duration kStep = 5ms;
   uint64_t least = kUnlimited;
   for (Duration left = kPatience;; left -= kStep, std::this_thread::sleep_for(kStep)) {
     take_in(tenant);
-    const std::lock_guard lock(mutex_);
-    const Group* fullest = nullptr;
-    for (const auto& [path, group] : groups_) {
-      if (group.kept.contains(tenant.run) && group.awaited > (fullest != nullptr ? fullest->awaited : 0))
-        fullest = &group;
-    }
-    if (fullest == nullptr) return {};
-    if (fullest->awaited < least) left = kPatience;
-    least = std::min(least, fullest->awaited);
-    if (left > 0s) continue;
-    return fail(
-        "cannot reserve that much in the program's cgroup {}: {} of it is held by processes that are stopped "
-        "or "
-        "whose pages cannot leave",
-        fullest->bound.path.string(), format_size(fullest->awaited * kPageBytes));
+    const std::optional<Obstacle> obstacle = obstacle_to(tenant.run);
+    if (!obstacle) return {};
+    if (obstacle->frames < least) left = kPatience;
+    least = std::min(least, obstacle->frames);
+    if (left <= 0s) return tl::unexpected(obstacle->reason);
   }
+}
+
+std::optional<MemoryCgroups::Obstacle> MemoryCgroups::obstacle_to(const std::shared_ptr<CacheRun>& run) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [path, group] : groups_) {
+    if (group.kept.contains(run) && group.awaited != 0) {
+      return Obstacle{group.awaited,
+                      fmt::format("cannot reserve that much in the program's cgroup {}: {} of it is held by "
+                                  "processes that are stopped or whose pages cannot leave",
+                                  path.string(), format_size(group.awaited * kPageBytes))};
+    }
+    if (std::ranges::any_of(group.rooms, [&](const auto& one) {
+          return one.second.is_short && one.first.run.lock() == run;
+        })) {
+      return Obstacle{
+          group.local,
+          fmt::format("the reservation does not fit the program's cgroup {} beside its {} of local "
+                      "memory; lower it, or raise that cgroup's limit",
+                      path.string(), format_size(group.local * kPageBytes))};
+    }
+  }
+  return std::nullopt;
 }
 
 void MemoryCgroups::note_growth(int pid) {
@@ -226,6 +239,7 @@ void MemoryCgroups::look_at(Group& group, Instant now) const {
   look.limit = group.bound.bytes() / kPageBytes;
   const CgroupPlan plan = plan_cgroup(look);
   group.account->settle(drawn_before, plan.left);
+  group.local = plan.local;
   group.awaited = plan.awaited;
   group.awaited_since = plan.awaited == 0 ? kNever : std::min(group.awaited_since, now);
 

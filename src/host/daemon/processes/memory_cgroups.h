@@ -57,10 +57,18 @@ class MemoryCgroups {
     std::shared_ptr<CgroupAccount> account = std::make_shared<CgroupAccount>();
     // As in its last plan.
     std::map<std::weak_ptr<CacheRun>, uint64_t, std::owner_less<>> kept;
+    uint64_t local = 0;
     uint64_t awaited = 0;
     Instant awaited_since = kNever;
   };
 
+  // What keeps a reservation from being whole.
+  struct Obstacle {
+    uint64_t frames = 0;
+    std::string reason;
+  };
+
+  std::optional<Obstacle> obstacle_to(const std::shared_ptr<CacheRun>& run);
   const std::vector<MemoryBound>& limits_of(int pid);
   Group& group_of(const MemoryBound& bound);
   void survey(const std::vector<Tenant>& tenants);

@@ -29,14 +29,13 @@ Extent extent_after(PageRange pages) { return extent_of(pages.end() + kExtentPag
 }  // namespace
 
 Calls::Calls(Context& context, Loader& loader, Outbox& outbox, Eviction& eviction, const Repair& repair,
-             Charge& charge, Relatives& relatives, WriteRoom& room)
+             Charge& charge, WriteRoom& room)
     : context_(context),
       loader_(loader),
       outbox_(outbox),
       eviction_(eviction),
       repair_(repair),
       charge_(charge),
-      relatives_(relatives),
       room_(room) {}
 
 void Calls::accept() {
@@ -52,7 +51,10 @@ void Calls::accept() {
 }
 
 Instant Calls::step(Outgoing& outgoing, Instant now) {
-  if (now - looked_at_ > kLongestBetweenLooks) fork_waits_since_ = kNever;
+  if (now - looked_at_ > kLongestBetweenLooks) {
+    fork_waits_since_ = kNever;
+    if (!snapshot_) repair_wait_.reset();
+  }
   if (!call_) return kNever;
   if (resting_until_ == kNever) resting_until_ = now + kRest;
   if (resting_until_ > now) return *resting_until_;
@@ -105,13 +107,14 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
     case Kind::release:
       return discard(call);
     case Kind::fork_tidy:
-      if (!is_worth_tidying()) return Refusal::none;
-      call.kind = Kind::flush;
-      [[fallthrough]];
+      return Refusal::none;
     case Kind::flush:
       return flush(call);
     case Kind::take_in:
       return take_in(call.pages);
+    case Kind::lacks_room:
+      call.value = context_.committed(call.pages.first) ? 0 : 1;
+      return Refusal::none;
     case Kind::lock:
       call.value = context_.frames.lock(context_.channel.locked_pages) ? 1 : 0;
       return Refusal::none;
@@ -125,32 +128,42 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
       if (context_.fork == ForkStage::frozen) call.value = snapshot_->ticket();
       return Refusal::none;
     case Kind::fork_end:
-      context_.sole_copy_under_fork = false;
+      context_.sole_copy_under_fork = fork_was_granted_ = false;
       if (context_.fork == ForkStage::handed_over) ration_copies(context_);
       snapshot_.reset();
+      repair_wait_.reset();
       return Refusal::none;
   }
   return Refusal::unknown;
 }
 
 // A program must not be refused the room of one that has ended before it.
-Calls::Verdict Calls::commit(Call& call, Instant now) {
-  if (call.refusal) return unback(call);
-  if (!call.begun) {
-    const bool ends = context_.surroundings.has_ends_to_tend();
-    if (ends && call.refused_at && now - *call.refused_at < Commitment::kPatience) return std::nullopt;
-    call.deserves_retry = ends && !call.refused_at;
-  }
-  const Verdict verdict = try_commit(call, now);
-  if (!verdict || verdict == Refusal::none) return verdict;
-  if (verdict != Refusal::capacity || !call.deserves_retry) {
-    call.refusal = verdict;
-    return unback(call);
-  }
-  charge_.expect(0);
+bool Calls::awaits_ends(Call& call, Instant now) const {
+  if (call.begun) return false;
+  const bool ends = context_.surroundings.has_ends_to_tend();
+  call.deserves_retry = ends && !call.refused_at;
+  return ends && call.refused_at && now - *call.refused_at < Commitment::kPatience;
+}
+
+bool Calls::tries_again(Call& call, Refusal refusal, Instant now) {
+  if ((refusal != Refusal::capacity && refusal != Refusal::limit) || !call.deserves_retry) return false;
   call.begun = false;
   call.refused_at = now;
-  return std::nullopt;
+  call.cause.clear();
+  return true;
+}
+
+Calls::Verdict Calls::commit(Call& call, Instant now) {
+  if (call.refusal) return unback(call);
+  if (awaits_ends(call, now)) return std::nullopt;
+  const Verdict verdict = try_commit(call, now);
+  if (!verdict || verdict == Refusal::none) return verdict;
+  if (tries_again(call, *verdict, now)) {
+    charge_.expect(0);
+    return std::nullopt;
+  }
+  call.refusal = verdict;
+  return unback(call);
 }
 
 Calls::Verdict Calls::unback(Call& call) {
@@ -165,18 +178,14 @@ Calls::Verdict Calls::try_commit(Call& call, Instant now) {
   std::vector<Extent>& missing = call.missing;
   if (!std::exchange(call.begun, true)) {
     missing.clear();
-    call.shared.clear();
     for (Page page = call.pages.first; page < call.pages.end(); page = first_page_of(extent_of(page) + 1)) {
       if (!context_.committed(page)) missing.push_back(extent_of(page));
-      if (context_.map.shared(extent_of(page))) call.shared.push_back(extent_of(page));
     }
     room_.keep_all();
-    charge_.expect(missing.size() + relatives_.cost_of(call.shared));
+    charge_.expect(missing.size());
     if (const Result<> allowed = charge_.check_limits(); !allowed)
       return refuse(call, Refusal::limit, allowed.error());
   }
-  if (const Verdict parted = relatives_.part(call.shared, now); parted != Refusal::none) return parted;
-  call.shared.clear();
   const size_t first = call.backed;
   while (call.backed != missing.size() && budget_.spend()) ++call.backed;
   const auto some = std::span(missing).subspan(first, call.backed - first);
@@ -279,10 +288,10 @@ void Calls::release(PageRange pages) {
   const Extent first = extent_of(pages.first + kExtentPages - 1);
   for (auto at = open.lower_bound(first); at != open.end() && *at < extent_of(pages.end());
        at = open.lower_bound(first)) {
-    relatives_.leave(*at);
     context_.map.close(*at);
   }
   context_.replicas.unback_closed(first, extent_of(pages.end()));
+  room_.forget(first, extent_of(pages.end()));
   context_.table.count_change();
 }
 
@@ -311,22 +320,10 @@ Calls::Verdict Calls::take_in(PageRange pages) {
   return eviction_.short_of_replicas() && context_.free_frames() == 0 ? Verdict() : Refusal::none;
 }
 
-// Each child of a pool would take room for the dirty pages, and write them back. But a lone child is likely
-// to call exec, and a service needs its pages.
-bool Calls::is_worth_tidying() const {
-  constexpr int kFewExtents = 8;
-  if (context_.run.latency_class || context_.frames.reserved() != 0 || !relatives_.any_living()) return false;
-  int changed = 0;
-  return std::ranges::any_of(context_.map.open_extents(), [&](Extent extent) {
-    return context_.map.has_room(extent) && context_.table.may_have_changed(extent) &&
-           ++changed > kFewExtents;
-  });
-}
-
 // Forks that overlap share one wait, and its verdict.
 Refusal Calls::look_before_fork(Call& call, Instant now) {
   if (!repair_wait_ || (call.kind == Kind::fork_look && fork_waits_since_ == kNever))
-    repair_wait_.emplace(context_.map, repair_, Standstill(), now);
+    repair_wait_.emplace(context_.replicas, context_.fleet, repair_, charge_.claim(), now);
   const Verdict verdict = repair_wait_->step(now);
   looked_at_ = now;
   fork_waits_since_ = verdict ? kNever : std::min(fork_waits_since_, now);
@@ -348,36 +345,50 @@ Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
   if (!call.begun && !context_.channel.holds.forking &&
       !context_.frames.may_fork(context_.surroundings.page_faults() + context_.usage.total_admitted))
     return std::nullopt;
-  if (!std::exchange(call.begun, true)) {
+  if (awaits_ends(call, now)) return std::nullopt;
+  const Verdict verdict = try_fork(call, outgoing, now);
+  if (verdict && verdict != Refusal::none) {
     snapshot_.reset();
-    const bool may_share = context_.run.commit == channel::Commit::touch;
-    if (const Result<> allowed = charge_.check_limits(context_.map.count_with_room()); !allowed && !may_share)
+    repair_wait_.reset();
+    if (tries_again(call, *verdict, now)) return std::nullopt;
+  }
+  return context_.surroundings.is_stopping() ? std::nullopt : verdict;  // It may not have seen this child.
+}
+
+Calls::Verdict Calls::try_fork(Call& call, Outgoing& outgoing, Instant now) {
+  if (!std::exchange(call.begun, true)) {
+    // Its child exists, and has lost the room that it was granted. So it gets that back as a repair would.
+    const bool is_resumed = fork_was_granted_ && context_.fork != ForkStage::handed_over;
+    snapshot_.reset();
+    if (room_.give_back_unused()) charge_.review();
+    if (const Result<> allowed = charge_.check_limits(context_.map.count_committed()); !allowed)
       return refuse(call, Refusal::limit, allowed.error());
     auto child = context_.surroundings.expect_child();
     if (!child) return refuse(call, Refusal::host, child.error());
-    const bool follows_a_look = repair_wait_ && now - looked_at_ <= kLongestBetweenLooks;
-    snapshot_.emplace(context_, loader_, outbox_, eviction_, repair_, relatives_, std::move(*child),
-                      charge_.claim(), follows_a_look ? repair_wait_->standstill() : Standstill(), now);
+    if (is_resumed || !repair_wait_)
+      repair_wait_.emplace(context_.replicas, context_.fleet, repair_,
+                           is_resumed ? Claim::repair : charge_.claim(), now);
+    repair_wait_->renew_hope(now);
+    snapshot_.emplace(context_, loader_, outbox_, eviction_, *repair_wait_, std::move(*child), now);
   }
   call.value = snapshot_->ticket();
   Verdict verdict = snapshot_->step(outgoing, budget_, now);
   if (verdict == Refusal::none) {
-    if (const Result<> allowed = charge_.check_limits(context_.map.count_with_room()); !allowed)
+    if (const Result<> allowed = charge_.check_limits(context_.map.count_committed()); !allowed)
       verdict = refuse(call, Refusal::limit, allowed.error());
   }
   if (verdict == Refusal::host) call.cause = Charge::kNoRoomForState;
   call.awaits_repair_since = snapshot_->awaits_repair() ? std::min(call.awaits_repair_since, now) : kNever;
   if (!verdict && call.kind == Kind::fork_try && call.awaits_repair_since < now - kPatienceOfTry) {
     // The fork looks again next, and its wait goes on.
-    repair_wait_.emplace(snapshot_->repair_wait());
     looked_at_ = now;
     fork_waits_since_ = std::min(fork_waits_since_, now);
     snapshot_.reset();
     call.value = 0;
     return Refusal::none;
   }
-  if (verdict && verdict != Refusal::none) snapshot_.reset();
-  return context_.surroundings.is_stopping() ? std::nullopt : verdict;  // It may not have seen this child.
+  fork_was_granted_ |= verdict == Refusal::none;
+  return verdict;
 }
 
 }  // namespace farfence::host

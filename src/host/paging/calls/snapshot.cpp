@@ -43,27 +43,24 @@ void Inheritance::fill(channel::Channel& channel) const {
 }
 
 Snapshot::Snapshot(Context& context, Loader& loader, const Outbox& outbox, Eviction& eviction,
-                   const Repair& repair, Relatives& relatives, ChildRecord child, Claim claim,
-                   Standstill so_far, Instant now)
+                   RepairWait& repair_wait, ChildRecord child, Instant now)
     : context_(context),
       loader_(loader),
       outbox_(outbox),
       eviction_(eviction),
-      relatives_(relatives),
-      child_(std::move(child)),
-      claim_(context.fleet.room, context.run.room, claim, context.map.count_with_room(),
-             context.map.wanted()),
-      repair_wait_(context.map, repair, so_far, now) {
+      repair_wait_(repair_wait),
+      child_(std::move(child)) {
   stage_ = ForkStage::repairing;
   child_.replicas->record.key = context.replicas.record.key;
   child_.replicas->record.needs |= context.replicas.record.needs & channel::kSyntheticNonces;
   child_.replicas->record.ticket = context.replicas.record.ticket;
   child_.replicas->record.extra_copies = context.replicas.record.extra_copies;
   child_.replicas->map.draw_on(context.run.room);
-  if (CloneRoom::is_crowded(context.map, context.fleet)) make_room(CloneRoom::Margin::none, now);
+  repair_wait.avoid_crowded_donors(now);
 }
 
 Snapshot::~Snapshot() {
+  repair_wait_.on_end_of_snapshot();
   stage_ = ForkStage::none;
   context_.table.stop_copying();
   if (child_.replicas) child_.replicas->release_all();
@@ -73,12 +70,8 @@ Snapshot::~Snapshot() {
 std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Budget& budget, Instant now) {
   child_.replicas->map.refresh();
   if (stage_ == ForkStage::repairing) {
-    if (room_) {
-      if (const auto verdict = room_->step(now); verdict != Refusal::none) return verdict;
-      room_.reset();
-      repair_wait_.renew_hope(now);
-    }
     if (const auto verdict = repair_wait_.step(now); verdict != Refusal::none) return verdict;
+    claim_.resize(context_.map.count_committed());  // First writes have gone on until now.
     stage_ = ForkStage::copying;
     next_ = 0;
   }
@@ -152,8 +145,7 @@ std::optional<Refusal> Snapshot::clone(Outgoing& outgoing, Budget& budget, Insta
   Grants& grants = child_.replicas->grants;
   const bool all_asked_for = clones.open_extents().size() == context_.map.open_extents().size();
   if (!all_asked_for && !ask_for_clones(budget)) return start_again(now);
-  const size_t count = context_.map.count_with_room();
-  claim_.resize(count);  // Only now is it known which are shared.
+  const size_t count = context_.map.count_committed();
   grants.send(outgoing, now);
   if (budget.ran_out()) return std::nullopt;
   if (!grants.idle()) return await_clones(now);
@@ -164,6 +156,7 @@ std::optional<Refusal> Snapshot::clone(Outgoing& outgoing, Budget& budget, Insta
     if (!clones.whole(extent)) return on_clones_missing(now);
     clones.commit(extent);
   }
+  claim_.resize(count - clones.count_committed());  // The others count as the run's own now.
   return budget.ran_out() ? std::nullopt : std::optional(Refusal::none);
 }
 
@@ -173,30 +166,16 @@ bool Snapshot::ask_for_clones(Budget& budget) {
   const std::vector<Extent> extents = walk_on(budget, 1);
   for (const Extent extent : extents) ask_for_clones(extent, ceiling);
   context_.map.refresh();
-  return std::ranges::all_of(
-      extents, [&](Extent extent) { return context_.map.whole(extent) || !context_.map.committed(extent); });
+  return std::ranges::all_of(extents, [&](Extent extent) { return context_.map.whole(extent); });
 }
 
-// The child may inherit dirty pages only where it has room. So the parent has none elsewhere either, and gets
-// none before the fork has ended.
 void Snapshot::ask_for_clones(Extent extent, Ceiling ceiling) {
   Replicas& child = *child_.replicas;
-  const bool can_wait = context_.channel.on_touch.test(extent) && !context_.table.may_have_changed(extent);
-  if (can_wait && !context_.map.written(extent)) {
-    const uint64_t before = context_.map.revision();
-    context_.map.close(extent);
-    revision_at_cloning_ += context_.map.revision() - before;  // Or it would pass for a donor's failure.
-    return;
-  }
   child.map.open(extent);
   child.map.groups().inherit(extent, context_.map.groups());
-  if (can_wait) {
-    relatives_.share(extent, child.record.fork);
-    child.map.set_shared_since(extent, context_.replicas.record.extents[extent].shared_since);
-  }
   for (const Copy& copy : context_.map.copies(extent)) {
-    if (!copy.complete || !context_.map.view()[copy.donor()].up()) continue;
-    can_wait ? child.grants.add_shared_clone(extent, copy) : child.grants.add_clone(extent, copy, ceiling);
+    if (copy.complete && context_.map.view()[copy.donor()].up())
+      child.grants.add_clone(extent, copy, ceiling);
   }
 }
 
@@ -207,20 +186,10 @@ std::optional<Refusal> Snapshot::await_clones(Instant now) {
   return standstill.too_long() ? std::optional(Refusal::replicas) : std::nullopt;
 }
 
-// Other processes may take the room that is made, but not for ever.
 std::optional<Refusal> Snapshot::on_clones_missing(Instant now) {
-  constexpr unsigned kMostRefusals = 8;
   start_again(now);
   if (context_.map.revision() != revision_at_cloning_) return std::nullopt;  // A donor failed, not refused.
-  if (++refusals_ > kMostRefusals) return Refusal::capacity;
-  const bool lost_its_room = refusals_ > 1 && claim_.leaves_room_for_repair();
-  make_room(lost_its_room ? CloneRoom::Margin::ample : CloneRoom::Margin::none, now);
-  return std::nullopt;
-}
-
-void Snapshot::make_room(CloneRoom::Margin margin, Instant now) {
-  room_.emplace(context_.map, context_.replicas.grants, context_.fleet, claim_, repair_wait_.standstill(),
-                margin, now);
+  return repair_wait_.on_refused_clones(now) ? std::nullopt : std::optional(Refusal::capacity);
 }
 
 void Snapshot::start_cloning() {
