@@ -7,7 +7,7 @@ These are the rules and constants that are too fine for [the manual](../docs/quo
 Free frames go to whoever asks. A full cache meets claims in this order, and splits each of the last three evenly:
 
 1. Reservations.
-2. A working minimum of 256 KiB for each process.
+2. A working minimum of 256 KiB for each process, as far as its run's fair share and limit go. The rest lie beside the cache.
 3. A *window* for each run, of 1/64 of the cache. It is smaller with over eight runs, and always from 1.5 to 24 MiB.
 4. The controller's quotas, and the fair share of a run whose pages cannot leave.
 5. Other pages that may be used again, such as an idle service's.
@@ -17,7 +17,7 @@ Free frames go to whoever asks. A full cache meets claims in this order, and spl
 While a new reservation waits, jobs make up at once for a neighbour that is slow or stopped, but services keep what they have of their fair shares.
 If no frame comes for half a second, it takes those of processes that are stopped or whose pages cannot leave, which keep a fair share at most.
 If the host or the run's cgroup has too little free memory for those pages, services too give up frames after a second.
-A service with no reservation likewise takes the frames of a job that has given none up for a second, as far as the job is over its quota, and only if the host has the memory for its pages.
+A run that is short of its quota likewise takes the frames of one that has given none up for a second, as far as that is over its quota, and only if the host has the memory for its pages.
 
 ## Headroom and forks
 
@@ -40,11 +40,11 @@ A service with no reservation likewise takes the frames of a job that has given 
 
 ## Cgroups
 
-The daemon heeds `memory.max`, `memory.high` and `memory.limit_in_bytes`, at every level. From the limit it subtracts whatever else the cgroup cannot drop, a margin of an eighth (4 MiB to 1 GiB), and 8 MiB for each process.
-Runs divide the rest in the same order as the cache, though without the controller's quotas. The pages that a batch scan looks up come after those of runs that do not scan. Pinned pages claim room as reused ones do, up to an even share.
+The daemon heeds `memory.max`, `memory.high` and `memory.limit_in_bytes`, at every level. From the limit it subtracts whatever else the cgroup cannot drop, a margin of an eighth (4 MiB to 1 GiB), and up to 8 MiB for each process's outbox.
+Runs divide the rest in the same order as the cache. Services' pages, and what jobs have proven to gain from, take the place of the quotas. Pinned pages claim room as reused ones do, up to an even share.
 If a cgroup holds only some of a run's processes, it confines only those.
 
-An overdraft gets only what the cgroup has free beside its reservations, and leaves half of the margin. So do the pages that a parent rewrites after `fork`.
+An overdraft gets only what the cgroup's [account](cgroup-account.md) has to spare. So do the pages that a parent rewrites after `fork`.
 If the cgroup could not hold those twice, the parent's first write to each goes through the daemon, and waits for the child to give pages up while the cgroup is full. Beside a stopped child, each such write takes half a second.
 
 ## Moves and turns
@@ -53,7 +53,7 @@ If the cgroup could not hold those twice, the parent's first write to each goes 
   Misses that read-ahead serves do not count, so a scan's curve is flat.
 - Frames go where they lower the logarithm of the slowdown most, and a move must gain 1.5 times what it loses. A quota that has changed direction does not do so again for a minute,
   except to restore a fair share or to yield to a service, and then it is not traded for a minute.
-- A run is `scanning` if eight in nine of its recent fetches were sequential or strided. It is `idle` if it has not faulted for 10 s, and none of its last 32 probes has returned.
+- A run is `scanning` if eight in nine of its recent fetches were sequential or strided. It is `idle` if it has not faulted for 10 s, and none of its last 32 probes has returned. [A service that still runs takes longer](bugs/idleness-is-misjudged.md).
 - A job gives up frames, down to its window, to a service that misses over 0.5% of its touches. A service's pages count as used until probes show that it would miss under 0.1% without them.
   So do the frames of its short-lived buffers and, if it has no reservation, new memory up to its fair share. The pages that a scanning service has passed do not count.
 - Jobs that take turns each get what they need from the front of the line, and no more of a service's frames than they had. A job waits at most one turn for each other job.

@@ -1,4 +1,4 @@
-# Processes' first local memory overfills a cgroup (open)
+# Processes' first local memory overfills a cgroup (partly open)
 
 **Found by** a model, in 0.6.0.
 
@@ -6,9 +6,12 @@
 
 In a cgroup of 64 MiB, a reservation of 53 is granted, and its service is killed as it fills it.
 
-**Cause,** read from the code and not confirmed. Nothing bounds the sum of a run's early memory. `check_fits_cgroups` and `drop_reservations_beyond` leave local memory and the outbox out.
+**Cause,** in 0.6.0. Nothing bounds the sum of a run's early memory. `check_fits_cgroups` and `drop_reservations_beyond` leave local memory and the outbox out.
 
-**Tests,** expected to fail:
+**Fix.** A reservation must fit beside its cgroup's local memory. One that does not is refused. If local memory grows later, the run is paged as if it had none, and status shows `RESERVATION_SHORT`.
 
-- `test_many_workers_that_each_rewrite_a_small_heap` in `tests/faults/cache/test_cgroup_kills.py`
-- `test_a_reservation_that_does_not_fit_beside_the_first_local_memory` in `tests/faults/cache/test_cgroup_kills.py`
+**Cost.** Some reservations that 0.6.0 granted are refused.
+
+**Still open.** Many small workers can still overfill a cgroup, and no fix was built. Early memory never becomes far, so attaching a worker later frees nothing. Either that memory must move at attaching, or runs in cgroups must attach at once.
+
+**Tests.** `test_a_reservation_that_does_not_fit_beside_the_first_local_memory`, in `tests/faults/cache/test_cgroup_kills.py`. The expected failure there is `test_many_workers_that_each_rewrite_a_small_heap`.

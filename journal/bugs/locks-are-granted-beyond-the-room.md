@@ -1,4 +1,4 @@
-# Locks are granted that the host or the cgroup cannot hold (open)
+# Locks are granted that the host or the cgroup cannot hold
 
 **Found by** a model, in 0.6.0.
 
@@ -6,9 +6,10 @@
 
 In a cgroup of 256 MiB with 180 reserved, a second process of that run locks 80. The call is not refused, and the daemon kills the process.
 
-**Cause,** read from the code and not confirmed. `Ledger::lock` counts only one run's locks. Its bound includes the owner's reservation, which no other process can use, so `Ledger::overdraw` fails later.
+**Cause,** in 0.6.0. `Ledger::lock` counts only one run's locks. Its bound includes the owner's reservation, which no other process can use, so `Ledger::overdraw` fails later.
 
-**Tests,** expected to fail:
+**Fix.** Beyond their reservations and stated headroom, all runs together may lock half of the unreserved cache and its headroom. The bound on a helper's locks leaves the owner's reservation out. Any process may still lock 64 KiB.
 
-- `test_a_helper_that_locks_more_than_the_reservation_leaves` in `tests/faults/cache/test_cgroup_kills.py`
-- `test_the_small_locks_of_many_runs_stay_within_the_cache_and_its_headroom` in `tests/faults/cache/test_fair_shares.py`
+**Cost.** A lock can be refused because of other runs' locks. A run that must be sure needs `--headroom` or a reservation.
+
+**Tests.** `test_a_helper_that_locks_more_than_the_reservation_leaves`, in `tests/faults/cache/test_cgroup_kills.py`, and `test_the_small_locks_of_many_runs_stay_within_the_cache_and_its_headroom`, in `tests/faults/cache/test_fair_shares.py`.

@@ -1,9 +1,13 @@
-# Sleeping workers take a neighbour's fair share (open)
+# Sleeping workers take a neighbour's fair share
 
 **Found by** a model, in 0.6.0.
 
 **How it shows.** In a cache of 32 MiB, a job with `--limit 4M` forks 90 workers that sleep. A service below its fair share falls from 15 MiB to 9.
 
-**Cause,** read from the code and not confirmed. `Planner::claim_beyond_reservation` makes the sum of the processes' working minimums the floor of a run's claim, ahead of its limit and of others' shares.
+**Cause,** in 0.6.0. `Planner::claim_beyond_reservation` makes the sum of the processes' working minimums the floor of a run's claim, ahead of its limit and of others' shares.
 
-**Test,** expected to fail: `test_a_jobs_sleeping_workers_leave_a_service_its_share` in `tests/faults/cache/test_fair_shares.py`.
+**Fix.** The working minimums that do not fit a run's limit or fair share take no frames of the cache. They lie beside it, like the processes' local memory, and count in their cgroups. Refusing the `fork` would have bounded them too, but would break programs that work.
+
+**Cost.** Each such process can take 256 KiB of the host's memory beyond the cache and its run's limit. No process can run with less.
+
+**Tests.** `test_a_jobs_sleeping_workers_leave_a_service_its_share`, in `tests/faults/cache/test_fair_shares.py`.
