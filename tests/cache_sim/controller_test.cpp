@@ -113,7 +113,9 @@ TEST(Controller, KeepsThePagesOfAServiceThatHasLittleWork) {
 TEST(Controller, KeepsThePagesOfAServiceThatIsTooQuietForProbes) {
   Program quiet = service(Shape::uniform, 0.7);
   quiet.rate = 10;
-  EXPECT_GT(share_left(quiet, program(Shape::uniform, 3), 60s), 0.69);
+  Program job = program(Shape::uniform, 3);
+  job.rate = 10'000;
+  EXPECT_GT(share_left(quiet, job, 5min), 0.69);
 }
 TEST(Controller, TakesAnIdleServicesFrames) {
   EXPECT_LT(share_left(service(Shape::idle, 0.75), program(Shape::zipf, 4), 40s), 0.03);

@@ -17,10 +17,10 @@ constexpr Duration kTrialInterval = 1min;
 constexpr Duration kIdleTime = 10s;
 constexpr uint64_t kIdleProbes = 32;
 constexpr Duration kTimingInterval = 2s;
-// A service that still runs may only be quiet. It loses this share of its pages to probes, until it would
-// have touched some.
+// A service that still runs may only be quiet. It counts as idle once one touch a second would have found
+// this many of its probes.
+constexpr double kIdleExposure = 5;
 constexpr double kShareProbedPerSecond = 0.00025;
-constexpr double kIdleExposure = 10;
 
 // A probe costs its process at most one miss.
 constexpr double kFirstProbes = 64;
@@ -29,6 +29,9 @@ constexpr double kMostProbesPerSecond = 100;  // Half a percent of a thread, at 
 constexpr double kProbesPerTouch = 0.002;     // Too few to turn a p99 that was a hit into a miss.
 constexpr double kProbesPerMiss = 0.01;
 constexpr double kProbePatienceSeconds = 4;
+
+// Of a quiet service. Its p99 stays a hit, unless it is tiny.
+double most_probes_out(double pages) { return std::max(pages / 128, kFirstProbes); }
 
 }  // namespace
 
@@ -46,17 +49,19 @@ void Gauge::watch_probe(Page page, Instant now) {
   const std::scoped_lock lock(mutex_);
   probes_.watch(page, probe_clock(now), kProbePatienceSeconds / Evidence::kSeconds, dice_);
   ++probes_unanswered_;
-  seldom_answered_ = std::min(seldom_answered_ + 1, 4 * kIdleProbes);
+  ++probes_out_;
+  lack_of_answers_ = std::min(lack_of_answers_ + 1, 4 * kIdleProbes);
 }
 
 void Gauge::on_return(Page page, Instant now) {
   const std::scoped_lock lock(mutex_);
   victims_.end(page, victim_clock(), true);
-  probes_.end(page, probe_clock(now), true);
+  if (probes_.end(page, probe_clock(now), true))
+    lack_of_answers_ -= std::min(lack_of_answers_, kIdleProbes / 2);
+  probes_out_ = lack_of_answers_ == 0 ? 0 : std::max(probes_out_ - 1, 0.0);
   last_return_ = now;
   probes_unanswered_ = 0;
   exposure_ = 0;
-  seldom_answered_ -= std::min(seldom_answered_, kIdleProbes / 2);
 }
 
 void Gauge::stop_watching(Page page, Instant now) {
@@ -92,9 +97,9 @@ void Gauge::classify(Instant now, const Trust& trust) {
   std::unique_lock lock(mutex_);
   const bool is_silent = now - std::max(last_return_, last_traffic_) > kIdleTime;
   is_asleep_ &= is_silent;
-  is_too_quiet_ = seldom_answered_ >= kIdleProbes && exposure_ < kIdleExposure &&
+  is_too_quiet_ = is_trusted_ && lack_of_answers_ >= kIdleProbes && exposure_ < kIdleExposure &&
                   processor_time_ != Duration() && !is_asleep_;
-  const bool idle = is_silent && probes_unanswered_ >= kIdleProbes && !(is_trusted_ && is_too_quiet_);
+  const bool idle = is_silent && probes_unanswered_ >= kIdleProbes && !is_too_quiet_;
   lock.unlock();
   if (recent_.scanned >= kTrialPages / 4 + 8 * recent_.misses) {
     behaviour_ = Behaviour::scanning;
@@ -128,11 +133,13 @@ void Gauge::classify(Instant now, const Trust& trust) {
 bool Gauge::schedule_probes(Duration elapsed, bool frames_contested) {
   // More probes would only drain an idle process. Those that are out will show when it wakes.
   if (behaviour_ == Behaviour::idle) return false;
+  const auto pages = static_cast<double>(valued_pages_);
+  if (const std::scoped_lock lock(mutex_); is_too_quiet_ && probes_out_ >= most_probes_out(pages))
+    return false;
   double affordable = kMostProbesPerSecond * to_seconds(elapsed);
   double rate = std::min(kProbesPerMiss * miss_rate_, kMostProbesPerSecond);
   if (frames_contested && valued_pages_ > kTrialPages) {
-    if (is_trusted_ && is_too_quiet_)
-      rate = std::min(kShareProbedPerSecond * static_cast<double>(valued_pages_), kMostProbesPerSecond);
+    if (is_too_quiet_) rate = std::min(kShareProbedPerSecond * pages, kMostProbesPerSecond);
     rate = std::clamp(kProbesPerTouch * touch_rate_, std::max(rate, kFewestProbesPerSecond),
                       kMostProbesPerSecond);
     if (!std::exchange(ever_contested_, true)) probe_credit_ += kFirstProbes;
@@ -164,7 +171,7 @@ Gauge::Reading Gauge::read(Instant now, Duration memory) {
   const double fade = std::exp(-elapsed / to_seconds(memory)) * std::min(resized, 1 / resized);
 
   std::unique_lock lock(mutex_);
-  exposure_ += elapsed * static_cast<double>(probes_unanswered_) / pages;
+  exposure_ += elapsed * std::min(probes_out_, most_probes_out(pages)) / pages;
   victims_.advance(victim_clock(), misses > 0 ? fade : 1);
   probes_.advance(probe_clock(now), probes_.watched() > 0 || last_return_ > now - memory ? fade : 1);
   Evidence evidence{pages, miss_rate_, victims_.survival(0), probes_.survival(1)};

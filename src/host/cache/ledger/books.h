@@ -90,8 +90,7 @@ struct Member {
   uint64_t debt = 0;
   std::optional<Instant> grace_ends;  // Until then a new child's debt comes on top of its target.
   uint64_t changes_at_birth = 0;      // Its run's.
-  uint64_t free_to_copy =
-      0;  // Pages that its cgroups keep room for, while its children have no frames for them.
+  uint64_t free_to_copy = 0;          // After a fork: pages that its cgroups keep room for.
 
   bool scanning = false;
   bool filling = false;
