@@ -1,4 +1,4 @@
-# Sleeping workers take a neighbour's fair share
+# Sleeping workers take a neighbour's fair share (partly open)
 
 **Found by** a model, in 0.6.0.
 
@@ -8,6 +8,6 @@
 
 **Fix.** The working minimums that do not fit a run's limit or fair share take no frames of the cache. They lie beside it, like the processes' local memory, and count in their cgroups. Refusing the `fork` would have bounded them too, but would break programs that work.
 
-**Cost.** Each such process can take 256 KiB of the host's memory beyond the cache and its run's limit. No process can run with less.
+**Still open.** Nothing bounds their sum. Each such process can take 256 KiB of the host's memory beyond the cache and its run's limit. No process can run with less.
 
-**Tests.** `test_a_jobs_sleeping_workers_leave_a_service_its_share`, in `tests/faults/cache/test_fair_shares.py`.
+**Tests.** `test_a_jobs_sleeping_workers_leave_a_service_its_share`, in `tests/faults/cache/test_fair_shares.py`. The expected failure there is `test_a_jobs_many_workers_stay_within_its_limit_and_headroom`.

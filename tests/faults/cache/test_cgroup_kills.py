@@ -103,9 +103,9 @@ def test_two_services_that_take_snapshots_at_once(make_cgroup, make_rig):
 
 
 def test_the_workers_of_a_service_that_has_reserved_most_of_it(make_cgroup, make_rig):
-    rig, cgroup = make_rig(cache="512M", donors=6), make_cgroup(128)
+    rig, cgroup = make_rig(cache="512M", donors=6, donor_mib=2048, unbacked=True), make_cgroup(128)
     service = Actor(rig, "service", "fill 96", cgroup=cgroup, reserve="96M", commit="touch", attach="at-once")
-    assert_no_kill(cgroup, service, "child 12; repeat; write-any 8; sleep 20", seconds=4, refusal="ENOMEM")
+    assert_no_kill(cgroup, service, "child 12; repeat; write-any 8; sleep 20", seconds=4)
 
 
 def test_a_helper_that_locks_more_than_the_reservation_leaves(make_cgroup, make_rig):

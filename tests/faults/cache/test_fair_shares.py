@@ -7,7 +7,7 @@ import pytest
 from actors import Actor, Service
 from cache.test_reservations_in_cgroups import SERVE
 from fleets import holds_within, problems
-from local_cluster import wait_until
+from local_cluster import MiB, wait_until
 from tenants import assert_comes_to, assert_keeps
 
 
@@ -41,6 +41,15 @@ def test_a_jobs_sleeping_workers_leave_a_service_its_share(make_rig):
     assert_comes_to(service.mib, 7)
     Actor(rig, "job", "fill 1", "child 50", limit="2M", attach="at-once")
     assert_keeps(service.mib, 6, seconds=5)
+
+
+@pytest.mark.known_bug("sleeping-workers-take-a-neighbours-share", shows="their quotas come to")
+def test_a_jobs_many_workers_stay_within_its_limit_and_headroom(make_rig):
+    rig = make_rig(cache="16M")
+    Actor(rig, "job", "fill 1", "child 50", limit="2M", attach="at-once")
+    wait_until(lambda: len(rig.partitions()) == 51)
+    mib = sum(partition["quota_bytes"] for partition in wait_until(rig.partitions)) / MiB
+    assert mib <= 2 + 8, f"their quotas come to {mib} MiB"
 
 
 def test_the_small_locks_of_many_runs_stay_within_the_cache_and_its_headroom(make_rig):

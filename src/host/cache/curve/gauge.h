@@ -121,8 +121,8 @@ class Gauge {
   uint64_t probes_unanswered_ = 0;
   uint64_t lack_of_answers_ = 0;  // Rises with each probe, and falls faster with each timely return.
   double probes_out_ = 0;         // Since that was last zero.
-  double exposure_ =
-      0;  // How many of those one random touch a second would have found, since the last return.
+  // How many of those one random touch a second would have found, since the last return.
+  double exposure_ = 0;
 
   // The controller's own.
   Traffic total_;

@@ -191,8 +191,8 @@ bool Eviction::admits_fault(Instant now) {
   const bool sheds =
       context_.fork == ForkStage::none && !short_of_replicas() && now - last_order_ < kSheddingEndsAfter;
   if (sheds && !context_.table.inherited.may_load(context_.table, context_.frames)) return false;
-  // One that has no frame must be seen to starve.
-  if (context_.run.latency_class || !context_.giving_way() || context_.free_frames() == 0) return true;
+  if (context_.run.latency_class || !context_.giving_way() || !must_shrink()) return true;
+  if (context_.free_frames() == 0) return true;  // It must be seen to starve.
   if (now < next_admission_) return false;
   next_admission_ = now + kBetweenFaultsWhileGivingWay;
   return true;
