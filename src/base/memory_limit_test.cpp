@@ -49,7 +49,11 @@ TEST_F(MemoryLimit, IsTheLeastOfEveryLevelOfVersion2) {
 
 TEST_F(MemoryLimit, IsOutOfSightBeyondTheReadersNamespace) {
   put("self/cgroup", "0::/\n");
+  fs::create_directories(top / "self/ns");
+  fs::create_symlink("cgroup:[4026531835]", top / "self/ns/cgroup");
   EXPECT_FALSE(is_out_of_sight("0::/\n", "memory", top));
+  fs::remove(top / "self/ns/cgroup");
+  EXPECT_TRUE(is_out_of_sight("0::/\n", "memory", top));
   EXPECT_TRUE(is_out_of_sight("0::/inner\n", "memory", top));
   put("self/mountinfo", mount("/", "v2", "cgroup2 cgroup2 rw"));
   EXPECT_FALSE(is_out_of_sight("0::/inner\n", "memory", top));
@@ -86,6 +90,24 @@ TEST_F(MemoryLimit, FilesDoNotCountTowardsIt) {
   put("v2/memory.current", "1000\n");
   put("v2/memory.stat", "file 900\ninactive_file 100\nactive_file 200\nslab_reclaimable 50\n");
   EXPECT_EQ((MemoryBound{MemoryBound::Kind::cgroup_v2, top / "v2"}.unreclaimable_bytes()), 650);
+}
+
+TEST_F(MemoryLimit, FilesThatAChildProtectsDo) {
+  put("v2/memory.current", "1000\n");
+  put("v2/memory.stat", "inactive_file 600\n");
+  put("v2/child/memory.current", "500\n");
+  put("v2/child/memory.stat", "inactive_file 400\n");
+  for (const auto& [least, bytes] : {std::pair("0", 400), {"100", 400}, {"300", 600}, {"max", 800}}) {
+    put("v2/child/memory.min", least);
+    EXPECT_EQ((MemoryBound{MemoryBound::Kind::cgroup_v2, top / "v2"}.unreclaimable_bytes()), bytes) << least;
+  }
+}
+
+TEST_F(MemoryLimit, IsThatOfTheOtherThreadsOnceTheFirstHasEnded) {
+  put("7/cgroup", "4:memory:/\n0::/a\n");
+  put("7/task/7/cgroup", "4:memory:/\n0::/a\n");
+  put("7/task/8/cgroup", "4:memory:/a\n0::/a\n");
+  EXPECT_EQ(cgroup_membership("7", top), "4:memory:/a\n0::/a\n");
 }
 
 using CpuQuota = MemoryLimit;

@@ -27,6 +27,12 @@ channel::RunSpec with_headroom(channel::RunSpec run, uint64_t frames) {
   return run;
 }
 
+std::shared_ptr<host::CgroupAccount> cgroup_with(host::CgroupAccount::Frames left) {
+  auto account = std::make_shared<host::CgroupAccount>();
+  account->settle({}, left);
+  return account;
+}
+
 // Touches its pages at random, 50 in a millisecond.
 struct Reader {
   std::shared_ptr<host::CacheRun> run;
@@ -58,6 +64,7 @@ class LedgerTest : public testing::Test {
         for (int i = 0; i < 50; ++i) reader.process.touch(dice_.below(reader.pages), now_);
       }
       next_tick_ = now_ >= next_tick_ ? cache_->tick(now_) : next_tick_;
+      ASSERT_TRUE(cache_->books_balance());
     }
   }
   [[nodiscard]] uint64_t total_allowance() const {
@@ -164,7 +171,7 @@ TEST_F(LedgerTest, ServiceMakesUpForAStoppedJobOnlyIfThatIsNotDisplaced) {
   EXPECT_EQ(newcomer->reservation_in_hand(), true);
 }
 
-TEST_F(LedgerTest, StoppedJobIsDisplacedOnlyForAServiceAndIfTheHostHasTheMemory) {
+TEST_F(LedgerTest, StoppedJobIsDisplacedOnlyIfTheHostHasTheMemory) {
   const auto newcomers_pages = [&](channel::Class run_class, uint64_t spare) {
     restart({});
     Reader& hog = start(open(spec("sleeper")), 2 * kFrames);
@@ -175,13 +182,14 @@ TEST_F(LedgerTest, StoppedJobIsDisplacedOnlyForAServiceAndIfTheHostHasTheMemory)
     const Reader& newcomer = start(open(unreserved), 4000);
     for (int step = 0; step < 50; ++step) {
       run_for(100ms);
-      cache_->displace_stopped_jobs([&] { return spare; });
+      cache_->displace_stopped_runs([&] { return spare; });
     }
     return newcomer.process.held();
   };
   EXPECT_GT(newcomers_pages(channel::Class::latency, kFrames), 3900);
   EXPECT_LT(newcomers_pages(channel::Class::latency, 0), 1000);
-  EXPECT_LT(newcomers_pages(channel::Class::batch, kFrames), 1000);
+  EXPECT_GT(newcomers_pages(channel::Class::batch, kFrames), 3900);
+  EXPECT_LT(newcomers_pages(channel::Class::batch, 0), 1000);
 }
 
 TEST_F(LedgerTest, StoppedJobIsReportedWhileItCannotBeDisplaced) {
@@ -194,12 +202,12 @@ TEST_F(LedgerTest, StoppedJobIsReportedWhileItCannotBeDisplaced) {
   run_for(3s);
   for (int step = 0; step < 100; ++step) {
     run_for(100ms);
-    cache_->displace_stopped_jobs([] { return 0; });
+    cache_->displace_stopped_runs([] { return 0; });
     ASSERT_EQ(cache_->holdups().size(), 1) << step;
   }
-  EXPECT_EQ(cache_->holdups().front().service, "newcomer");
+  EXPECT_EQ(cache_->holdups().front().waiter, "newcomer");
   EXPECT_EQ(cache_->holdups().front().holder, "sleeper");
-  cache_->displace_stopped_jobs([] { return kFrames; });
+  cache_->displace_stopped_runs([] { return kFrames; });
   EXPECT_TRUE(cache_->holdups().empty());
 }
 
@@ -535,7 +543,7 @@ TEST_F(LedgerTest, AnOverdraftWithinTheCacheStaysWithinTheCgroup) {
 }
 
 TEST_F(LedgerTest, OverdraftsOfAllRunsShareWhatTheirCgroupHasFree) {
-  const host::Room room{.now = 256, .unused = std::make_shared<std::atomic<uint64_t>>(100)};
+  const host::Room room{.now = 256, .accounts = {cgroup_with({100, 100})}};
   const auto overdraws = [&](const char* name) {
     const auto run = open(spec(name));
     run->confine(std::nullopt, room);
@@ -543,6 +551,31 @@ TEST_F(LedgerTest, OverdraftsOfAllRunsShareWhatTheirCgroupHasFree) {
   };
   EXPECT_TRUE(overdraws("first"));
   EXPECT_FALSE(overdraws("second"));
+}
+
+TEST_F(LedgerTest, OnlyAReservationDrawsOnWhatItsCgroupKeepsForIt) {
+  const auto cgroup = cgroup_with({.all = 1000, .unreserved = 300});
+  const auto gets = [&](const channel::RunSpec& terms) {
+    const auto run = open(terms);
+    run->confine(std::nullopt, {.accounts = {cgroup}});
+    host::FrameAccount& account = start(run, 1).process.account();
+    const uint64_t before = account.allowance();
+    account.ask(5000);
+    return account.allowance() - before;
+  };
+  EXPECT_EQ(gets(spec("job")), 300);
+  EXPECT_EQ(gets(spec("service", 2000)), 700);
+}
+
+TEST_F(LedgerTest, RoomForAParentsCopiesIsPromisedOnceAndNotAfterItHasGrownIntoIt) {
+  const auto run = open(spec("parents"));
+  run->confine(std::nullopt, {.accounts = {cgroup_with({3000, 3000})}});
+  host::FrameAccount& one = start(run, 1).process.account();
+  host::FrameAccount& other = start(run, 1).process.account();
+  EXPECT_TRUE(one.has_room_to_copy(2000));
+  EXPECT_FALSE(other.has_room_to_copy(2000));
+  other.ask(600);
+  EXPECT_FALSE(other.has_room_to_copy(600));
 }
 
 TEST_F(LedgerTest, HeadroomIsLentUntilAChildNeedsItAndNeverGoesToTheOwner) {
