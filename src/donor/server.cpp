@@ -57,7 +57,10 @@ Server::~Server() {
 wire::Kind Server::dispatch(net::ListenerPort& port, const net::Request& request, Traffic traffic,
                             Instant now) {
   const wire::Kind kind = wire::header_of(request.message).kind;
-  if (kind == wire::Kind::heartbeat) donor_.set_busy(net::wait_readable({bulk_watch_->fd()}, now) != 0);
+  if (kind == wire::Kind::heartbeat) {
+    donor_.set_busy(net::wait_readable({bulk_watch_->fd()}, now) != 0);
+    donor_.store().look_for_holes();  // On this answer, a host may let another copy go.
+  }
   if (kind == wire::Kind::admin) {
     admin_.answer(port, request);
   } else if (donor_.handle(request, traffic, now, port)) {

@@ -23,6 +23,8 @@ class Medium {
   virtual void shrink_to(size_t length) = 0;
   // Rises whenever it finds that some of its bytes were cut off or punched out. Those then read as zeros.
   [[nodiscard]] virtual uint64_t holes_found() const { return 0; }
+  // Finds those that nobody has touched yet. It takes one system call.
+  virtual void look_for_holes() {}
   // Of what it has mapped, the part for which the kernel gave no huge pages.
   [[nodiscard]] virtual size_t bytes_in_small_pages() const { return 0; }
   // Between the steps of a long copy, which may be on a core that a spinning reader has lent it. False if the

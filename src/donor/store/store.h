@@ -41,6 +41,8 @@ class Store {
     pool_.heed_holes();
     return pool_.losses.generation(owner);
   }
+  // So that the next generation covers every cut that has been made by now.
+  void look_for_holes() { medium_.look_for_holes(); }
   [[nodiscard]] wire::Losses losses(const CallerId& owner) const { return pool_.losses.losses(owner); }
   [[nodiscard]] uint64_t damaged_pages() const { return pool_.damaged_pages(); }
   // What it is to lend: as configured, or as an operator has since said.

@@ -192,10 +192,13 @@ size_t TmpfsMedium::bytes_held() const {
 
 // Holes that are made while others are being filled can go unseen. So the end of the filling counts too.
 void TmpfsMedium::look_for_holes() {
-  const size_t missing = length_ - bytes_held();
-  const size_t before = std::exchange(missing_bytes_, missing);
+  if (options_.unbacked) return;
+  const size_t before = missing_bytes_;
+  const size_t length = length_;  // Another thread may change it meanwhile.
+  const size_t held = bytes_held();
+  const size_t missing = std::max(std::min<size_t>(length, length_), held) - held;
   if (missing > before || (missing == 0 && before != 0)) note_holes();
-  if (missing != 0) std::ignore = set_length(length_);
+  missing_bytes_ = missing;  // Last, or another thread could answer for the store before they are noted.
 }
 
 // Many donors may have seen the same free memory.
@@ -244,6 +247,7 @@ void TmpfsMedium::shrink_to(size_t length) {
 bool TmpfsMedium::map_next() {
   if (options_.unbacked) return false;
   look_for_holes();
+  if (missing_bytes_ != 0) std::ignore = set_length(length_);
   if (mapped_ == length_) {
     if (missing_bytes_ != 0) mapped_ = 0;
     return false;

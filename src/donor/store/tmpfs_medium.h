@@ -56,6 +56,7 @@ class TmpfsMedium : public Medium {
   // only loses pages. Takes over SIGBUS, so it is for one medium at a time.
   void survive_bus_errors();
   [[nodiscard]] uint64_t holes_found() const override { return holes_found_; }
+  void look_for_holes() override;
   void note_holes() { ++holes_found_; }  // Safe in a signal handler.
 
   // Gives the file back whichever of its two names it has lost. It fails if the next start would not find it.
@@ -78,7 +79,6 @@ class TmpfsMedium : public Medium {
   [[nodiscard]] bool set_length(size_t length) const;
   [[nodiscard]] size_t bytes_held() const;
   [[nodiscard]] bool has_holes() const { return bytes_held() < length_; }
-  void look_for_holes();
   [[nodiscard]] bool meets_hidden_limit(size_t bytes) const;
   [[nodiscard]] bool take(size_t first, size_t end);
   [[nodiscard]] bool take_small_pages(size_t first, size_t end);
@@ -97,7 +97,7 @@ class TmpfsMedium : public Medium {
   std::byte* const start_;  // In those, aligned to a huge page.
   size_t mapped_ = 0;
   mutable std::atomic<Instant> next_trial_{};
-  size_t missing_bytes_ = 0;  // At the last look for holes.
+  std::atomic<size_t> missing_bytes_ = 0;  // At the last look for holes.
   std::atomic<uint64_t> holes_found_ = 0;
   std::atomic<size_t> small_bytes_ = 0;
 };

@@ -78,6 +78,32 @@ TEST_F(MediumTest, HolesAreFilledAgain) {
   EXPECT_GE(bytes_held(), medium->bytes().size());
 }
 
+TEST_F(MediumTest, ALookFindsEachCutOnce) {
+  open();
+  for (const uint32_t slots_left : {5, 2}) {
+    const uint64_t before = store->generation({});
+    ASSERT_EQ(ftruncate(file().get(), static_cast<off_t>(layout::offset_of_body(slots_left))), 0);
+    store->look_for_holes();
+    const uint64_t after = store->generation({});
+    EXPECT_NE(after, before);
+    store->look_for_holes();
+    EXPECT_EQ(store->generation({}), after);
+  }
+}
+
+TEST_F(MediumTest, ALookTakesNoResizingForACut) {
+  open();
+  std::jthread looker([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) store->look_for_holes();
+  });
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_TRUE(store->resize(kSlots - 1 + round % 2));
+    while (store->tend_memory()) continue;
+  }
+  looker = {};
+  EXPECT_EQ(medium->holes_found(), 0U);
+}
+
 TEST_F(MediumTest, AStoreOfALaterFormatIsRefused) {
   open();
   EXPECT_TRUE(TmpfsMedium::check(path, {.length = kLength}));

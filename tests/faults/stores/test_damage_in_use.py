@@ -112,7 +112,6 @@ def test_hosts_hear_at_once_of_a_cut_that_no_read_and_no_scrub_has_met(make_rig)
     await_finding(rig)
 
 
-@pytest.mark.known_bug("ok-to-stop-just-after-a-cut", shows="it said yes", depends_on_timing=True)
 def test_ok_to_stop_knows_of_a_cut_that_was_made_a_moment_ago(make_rig):
     rig = make_rig(donors=3, donor_mib=128)
     writer(rig, 0, "1 1")
