@@ -4,7 +4,7 @@ add_library(farfence_donor STATIC
   backlog.cpp readers.cpp streams.cpp
   store/body.cpp store/catalog.cpp store/file_names.cpp store/free_memory.cpp store/layout.cpp store/loss_log.cpp
   store/migration.cpp store/rescues.cpp store/sizing.cpp store/store.cpp store/store_file.cpp store/tables.cpp
-  store/tmpfs_medium.cpp)
+  store/steps.cpp store/tmpfs_medium.cpp)
 target_link_libraries(farfence_donor
   PUBLIC farfence_members absl::btree
   PRIVATE absl::inlined_vector ${XXHASH_LIBRARY})

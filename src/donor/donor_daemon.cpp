@@ -15,6 +15,7 @@
 #include "donor/store_watch.h"
 #include "members/members_file.h"
 #include "net/address.h"
+#include "net/history.h"
 #include "net/resolver.h"
 
 namespace farfence::donor {
@@ -31,13 +32,34 @@ TmpfsMedium::Options medium_options(const DonorOptions& options) {
           .unbacked = options.unbacked};
 }
 
+class StoredHistories final : public net::HistoryKeeper {
+ public:
+  explicit StoredHistories(Store& store) : store_(store) {}
+
+  [[nodiscard]] net::Step recall(const CallerId& host, uint64_t history) const override {
+    const layout::LastStep step = store_.last_step(host, history);
+    return {step.number, step.answers, step.mark};
+  }
+  void keep(const CallerId& host, uint64_t history, const net::Step& step) override {
+    store_.keep_step(host, {history, step.number, step.answers, step.mark});
+  }
+
+ private:
+  Store& store_;
+};
+
 Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
                const std::function<void(Address)>& on_ready) {
   const auto link = net::make_link(options.injection);
   const auto gauge = std::make_shared<net::LinkGauge>(options.link_bits_per_second);
-  const auto listener =
-      net::Listener::create({options.cluster_keys, options.listen, link, gauge,
-                             Readers::most_threads(Traffic::urgent), Readers::most_threads(Traffic::batch)});
+  StoredHistories histories(store);
+  const auto listener = net::Listener::create({.cluster_keys = options.cluster_keys,
+                                               .address = options.listen,
+                                               .link = link,
+                                               .gauge = gauge,
+                                               .urgent_sockets = Readers::most_threads(Traffic::urgent),
+                                               .batch_sockets = Readers::most_threads(Traffic::batch),
+                                               .keeper = &histories});
   FARFENCE_TRY(listener);
   const auto caller =
       net::Caller::create({options.cluster_keys, random_value<Key>(), options.listen.ip, link, gauge});

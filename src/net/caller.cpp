@@ -75,7 +75,8 @@ class UdpCaller final : public Caller {
         bind_ip_(options.bind_ip),
         link_(options.link),
         gauge_(options.gauge),
-        on_other_run_(options.on_other_run) {}
+        on_other_run_(options.on_other_run),
+        book_(options.book) {}
 
   Result<std::unique_ptr<CallerPort>> open_port() override;
 
@@ -109,12 +110,9 @@ class UdpCaller final : public Caller {
 
   Peer& peer_at(Address listener) {
     const std::scoped_lock lock(mutex_);
-    return peers_.try_emplace(listener, keys_, on_other_run_ ? history_with(listener) : 0).first->second;
-  }
-  // A clone works out the same name, even for a listener that it meets later. No two addresses may share one,
-  // since they could be one listener's.
-  [[nodiscard]] uint64_t history_with(Address listener) const {
-    return std::bit_cast<std::array<uint64_t, 4>>(derive_key(life_, "history", {bytes_of(listener)}))[0] | 1;
+    if (const auto found = peers_.find(listener); found != peers_.end()) return found->second;
+    return peers_.try_emplace(listener, keys_, on_other_run_ ? history_with(listener) : nullptr)
+        .first->second;
   }
 
   void report_other_run(Address listener) const { on_other_run_(listener); }
@@ -125,6 +123,17 @@ class UdpCaller final : public Caller {
   }
 
  private:
+  // A clone works out the same name, even for a listener that it meets later. No two addresses may share one,
+  // since they could be one listener's.
+  std::unique_ptr<OwnHistory> history_with(Address listener) {
+    const auto name_under = [&](const Key& key) {
+      return std::bit_cast<std::array<uint64_t, 4>>(derive_key(key, "history", {bytes_of(listener)}))[0] | 1;
+    };
+    const uint64_t name = name_under(books_key_);
+    HistoryCounts* const saved = book_ != nullptr ? book_->entry_for(name) : nullptr;
+    return std::make_unique<OwnHistory>(saved != nullptr ? name : name_under(life_), saved);
+  }
+
   [[nodiscard]] std::shared_ptr<CallerSession> session_with(Address listener) const {
     const std::scoped_lock lock(mutex_);
     const auto found = peers_.find(listener);
@@ -136,6 +145,8 @@ class UdpCaller final : public Caller {
   const std::shared_ptr<InjectedLink> link_;
   const std::shared_ptr<LinkGauge> gauge_;
   const std::function<void(Address)> on_other_run_;
+  HistoryBook* const book_;
+  const Key books_key_ = book_ != nullptr ? book_->key : Key();  // The book may be overwritten in use.
   const Key life_ = random_value<Key>();
   mutable std::mutex mutex_;
   std::map<Address, Peer> peers_;

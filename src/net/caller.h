@@ -22,6 +22,7 @@ struct LinkInjection {
   bool obeys_marks = false;
 };
 
+struct HistoryBook;
 class InjectedLink;
 // Null if there is nothing to inject.
 std::shared_ptr<InjectedLink> make_link(LinkInjection injection);
@@ -55,6 +56,7 @@ class Caller {
     // If it is set, the caller keeps a history; see history.h. Any thread calls this once that listener has
     // proved that this process has run before, or runs elsewhere too.
     std::function<void(Address listener)> on_other_run;
+    HistoryBook* book = nullptr;  // Without one, the histories end with this caller.
   };
 
   static Result<std::unique_ptr<Caller>> create(const Options& options);

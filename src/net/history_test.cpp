@@ -95,5 +95,47 @@ TEST(History, ARestartedListenerSidesWithTheRunThatIsAhead) {
   EXPECT_FALSE(heard.admit({.number = 50, .answers = 49}));
 }
 
+TEST(History, BothEndsRestartAgainAndAgainAndAccuseNobody) {
+  HistoryCounts saved{};
+  Step kept;
+  std::optional<OwnHistory> own;
+  std::optional<HeardHistory> heard;
+  std::mt19937 random(1);
+  for (int sent = 0; sent < 5000; ++sent) {
+    if (!own || random() % 10 == 0) own.emplace(1, &saved);
+    if (!heard || random() % 10 == 0) heard.emplace(kept, [&](const Step& step) { kept = step; });
+    ASSERT_FALSE(own->excludes(heard->latest()));
+    const Step step = own->next_step();
+    if (random() % 3 == 0) continue;
+    ASSERT_TRUE(heard->admit(step));
+    own->on_answer();
+  }
+}
+
+TEST(History, NoRestartHidesTheRunThatIsBehind) {
+  for (const uint64_t unheard : {uint64_t{0}, uint64_t{5}, 2 * kRememberedSteps}) {
+    Step kept;
+    const auto keep = [&](const Step& step) { kept = step; };
+    OwnHistory ahead(1);
+    HeardHistory first_listener({}, keep);
+    for (int sent = 0; sent < 3; ++sent) {
+      ASSERT_TRUE(first_listener.admit(ahead.next_step()));
+      ahead.on_answer();
+    }
+    HistoryCounts saved{};
+    for (OwnHistory behind(1, &saved); saved.steps < unheard;) behind.next_step();
+
+    OwnHistory successor(1, &saved);
+    HeardHistory next_listener(kept, keep);
+    EXPECT_FALSE(next_listener.admit(successor.next_step()));
+    EXPECT_TRUE(successor.excludes(next_listener.latest()));
+  }
+}
+
+TEST(History, AListenerFromAVeryOldBackupServes) {
+  HeardHistory heard({.number = 10, .answers = 9}, {});
+  EXPECT_TRUE(heard.admit({.number = 3'000'000'000, .answers = 2'999'999'999}));
+}
+
 }  // namespace
 }  // namespace farfence::net

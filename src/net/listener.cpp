@@ -203,7 +203,7 @@ class UdpListener final : public Listener {
  public:
   UdpListener(const Options& options, UdpSocket control, UdpSocket bulk)
       : bulk_(std::move(bulk), Traffic::bulk),
-        table_(options.cluster_keys, ports_with(bulk_.socket)),
+        table_(options.cluster_keys, ports_with(bulk_.socket), options.keeper),
         link_(options.link),
         gauge_(options.gauge) {
     at_address_.emplace_back(std::move(control), Traffic::control);

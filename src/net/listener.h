@@ -11,6 +11,8 @@
 
 namespace farfence::net {
 
+class HistoryKeeper;
+
 // Where a reply goes. A value: it may be kept, and used again later from any port of the same listener.
 struct ReturnPath {
   uint64_t session = 0;
@@ -65,6 +67,7 @@ class Listener {
     uint32_t urgent_sockets = 0;
     uint32_t batch_sockets = 0;
     int bound_socket = -1;  // One that has the address already.
+    HistoryKeeper* keeper = nullptr;
   };
 
   static Result<std::unique_ptr<Listener>> create(const Options& options);

@@ -36,8 +36,8 @@ struct CallerSession : Session {
 
 class Peer {
  public:
-  explicit Peer(const CallerKeys& keys, uint64_t history = 0)
-      : keys_(keys), history_(history != 0 ? std::make_unique<OwnHistory>(history) : nullptr) {}
+  explicit Peer(const CallerKeys& keys, std::unique_ptr<OwnHistory> history = nullptr)
+      : keys_(keys), history_(std::move(history)) {}
 
   // Null if the caller keeps none.
   [[nodiscard]] OwnHistory* history() const { return history_.get(); }

@@ -15,8 +15,11 @@ bool ListenerSession::admit(Lane& lane, uint64_t counter) {
   return true;
 }
 
-SessionTable::SessionTable(ClusterKeys cluster_keys, ListenersPorts ports)
-    : cluster_keys_(std::move(cluster_keys)), public_key_(public_key_of(private_key_)), ports_(ports) {}
+SessionTable::SessionTable(ClusterKeys cluster_keys, ListenersPorts ports, HistoryKeeper* keeper)
+    : cluster_keys_(std::move(cluster_keys)),
+      public_key_(public_key_of(private_key_)),
+      ports_(ports),
+      keeper_(keeper) {}
 
 HandshakeDatagram SessionTable::answer(const Piece& piece, Ip from_ip, Instant now) {
   const uint64_t token = piece.envelope.token;
@@ -92,7 +95,10 @@ std::shared_ptr<HeardHistory> SessionTable::history_of(const CallerId& caller, u
   std::erase_if(histories_, [&](const auto& entry) {
     return entry.second.use_count() == 1 && (has_many || entry.first.first == caller);
   });
-  return histories_[{caller, id}] = std::make_shared<HeardHistory>();
+  auto& history = histories_[{caller, id}];
+  if (keeper_ == nullptr) return history = std::make_shared<HeardHistory>();
+  return history = std::make_shared<HeardHistory>(keeper_->recall(caller, id),
+                                                  std::bind_front(&HistoryKeeper::keep, keeper_, caller, id));
 }
 
 }  // namespace farfence::net

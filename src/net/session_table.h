@@ -60,7 +60,7 @@ class SessionTable {
   static constexpr Duration kIdleLife = 30s;
   static_assert(kIdleLife > kChallengeLife);
 
-  SessionTable(ClusterKeys cluster_keys, ListenersPorts ports);
+  SessionTable(ClusterKeys cluster_keys, ListenersPorts ports, HistoryKeeper* keeper = nullptr);
 
   // Answers a hello or a proof. The answer is no longer than the question.
   HandshakeDatagram answer(const Piece& piece, Ip from_ip, Instant now);
@@ -85,6 +85,7 @@ class SessionTable {
   const Key public_key_;
   const Key cookie_key_ = random_value<Key>();
   const ListenersPorts ports_;
+  HistoryKeeper* const keeper_;
 
   std::atomic<uint64_t> generation_ = 0;
   mutable std::mutex mutex_;

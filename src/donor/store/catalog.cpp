@@ -138,18 +138,33 @@ std::shared_ptr<Body> Catalog::body_from(uint32_t slot) const {
   return nullptr;
 }
 
-bool Catalog::put_owner(const layout::OwnerRecord& record) {
+bool Catalog::put_owner(layout::OwnerRecord record) {
   const Owner* known = find(record.id);
   // The last slot is kept for replacing a record.
   if (free_owner_slots_.size() < (known != nullptr && known->slot ? 1U : 2U)) return false;
   Owner& owner = owners_[record.id];
+  record.steps = owner.record.steps;
+  owner.record = record;
+  write_record(owner);
+  return true;
+}
+
+void Catalog::put_step(const CallerId& id, const layout::LastStep& step) {
+  const auto found = owners_.find(id);
+  if (found == owners_.end() || !found->second.slot) return;
+  auto& [latest, other] = found->second.record.steps;
+  if (latest.history != step.history) other = latest;
+  latest = step;
+  write_record(found->second);
+}
+
+void Catalog::write_record(Owner& owner) {
   const uint32_t slot = free_owner_slots_.back();
   free_owner_slots_.pop_back();
-  tables_.write(view_.front().owners[slot], record, layout::check_of(record));
+  tables_.write(view_.front().owners[slot], owner.record, layout::check_of(owner.record));
   erase_record(owner);
-  owner.record = record;
-  owner.slot = slot;
-  return true;
+  if (!owner.slot) owner.slot.emplace();
+  *owner.slot = slot;  // Readers may be asking whether it has one.
 }
 
 void Catalog::remove_owner(const CallerId& id) {
@@ -237,10 +252,10 @@ void Catalog::erase_record(uint32_t slot) {
   free_copy_slots_.put(slot);
 }
 
-void Catalog::erase_record(Owner& owner) {
+void Catalog::erase_record(const Owner& owner) {
   if (!owner.slot) return;
   tables_.write(view_.front().owners[*owner.slot].check, 0);
-  free_owner_slots_.push_back(*std::exchange(owner.slot, std::nullopt));
+  free_owner_slots_.push_back(*owner.slot);
 }
 
 }  // namespace farfence::donor

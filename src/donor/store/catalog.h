@@ -51,8 +51,10 @@ class Catalog {
   // The first that a copy has, in that slot or a later one. Null if there is none.
   [[nodiscard]] std::shared_ptr<Body> body_from(uint32_t slot) const;
 
-  // False if the table of owners is full.
-  [[nodiscard]] bool put_owner(const layout::OwnerRecord& record);
+  // It keeps the steps that it had. False if the table of owners is full.
+  [[nodiscard]] bool put_owner(layout::OwnerRecord record);
+  // Does nothing for an owner without a record. One thread at a time may call it while others read the rest.
+  void put_step(const CallerId& id, const layout::LastStep& step);
   void remove_owner(const CallerId& id);
 
   // The owner is known, and the copy is not. False if no record is left for it.
@@ -81,8 +83,9 @@ class Catalog {
   void attach(Copy& copy, std::shared_ptr<Body> body, bool read_only);
   void detach(Copy& copy);
   void write_record(const CopyKey& key, const Copy& copy, layout::Tenancy tenancy, bool read_only);
+  void write_record(Owner& owner);
   void erase_record(uint32_t slot);
-  void erase_record(Owner& owner);
+  void erase_record(const Owner& owner);
 
   layout::View view_;
   Tables& tables_;

@@ -44,6 +44,14 @@ struct Claim {
   uint64_t check = 0;
 };
 
+// The latest that was taken in one of a host's histories. See net/history.h.
+struct LastStep {
+  uint64_t history = 0;
+  uint64_t number = 0;
+  uint32_t answers = 0;
+  uint32_t mark = 0;
+};
+
 // Never changed in place: its successor is written before it is erased.
 struct OwnerRecord {
   CallerId id{};
@@ -52,7 +60,8 @@ struct OwnerRecord {
   uint64_t incarnation = 0;
   uint64_t rescue_salt = 0;  // Zero if every rescue may have been listed. See rescues.cpp.
   wire::Reserved reserved;
-  std::array<uint64_t, 14> spare{};
+  std::array<LastStep, 2> steps{};  // The latest first. A host has a history for each address of the donor.
+  std::array<uint64_t, 8> spare{};
   uint64_t check = 0;
 };
 

@@ -72,6 +72,10 @@ class Store {
   [[nodiscard]] std::vector<OwnerSummary> owners() const;
   [[nodiscard]] bool joined(const CallerId& owner, uint64_t incarnation) const;
   void forget(const CallerId& owner);
+  // It holds up no read. Nothing is kept for an owner that has not joined.
+  void keep_step(const CallerId& owner, const layout::LastStep& step);
+  // All zeros if none is kept.
+  [[nodiscard]] layout::LastStep last_step(const CallerId& owner, uint64_t history) const;
 
   // Sets each item's status.
   void grant(const CallerId& owner, const wire::Grant& grant, std::span<wire::GrantItem> items);
@@ -168,9 +172,10 @@ class Store {
   std::atomic<bool> stranded_ = false;
   mutable BodyPool pool_;
 
-  // Lock order: granting_, Body::writers or Body::parting, catalog_mutex_, a page's lock.
+  // Lock order: granting_, Body::writers or Body::parting, catalog_mutex_, stepping_ or a page's lock.
   std::mutex granting_;
   mutable ReadersFirstMutex catalog_mutex_;
+  mutable std::mutex stepping_;
   Tables tables_;  // Locked with the catalog. Mending them takes only a reader's lock.
   Catalog catalog_;
   std::vector<CopyKey> to_move_;  // For tend_memory: they lay beyond the end that it was to have.

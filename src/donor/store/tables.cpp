@@ -62,6 +62,7 @@ bool Tables::mend(size_t first_page, size_t end) {
   bool changed = false;
   for (size_t page = first_page; page < end; ++page) {
     std::byte* const place = page_in_medium(page);
+    const std::lock_guard lock(in_step_);
     if (std::memcmp(place, twin_at(place), kPageBytes) == 0) continue;
     changed = true;
     std::memcpy(place, twin_at(place), kPageBytes);

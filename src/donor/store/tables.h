@@ -2,12 +2,14 @@
 // reads the medium's again until the next start, so damage there would otherwise stay hidden until then.
 #pragma once
 
+#include <mutex>
+
 #include "base/mapping.h"
 #include "donor/store/layout.h"
 
 namespace farfence::donor {
 
-// Not safe for several threads: the store locks it.
+// Not safe for several threads: the store locks it. But one may write while another mends.
 class Tables {
  public:
   // Takes what is in the medium for right.
@@ -19,10 +21,12 @@ class Tables {
   // Each takes a place in the medium.
   template <typename Record>
   void write(Record& place, const Record& record, uint64_t check) {
+    const std::lock_guard lock(in_step_);
     layout::write_record(place, record, check);
     layout::write_record(twin_of(place), record, check);
   }
   void write(uint64_t& word, uint64_t value) {
+    const std::lock_guard lock(in_step_);
     layout::store_in_order(word, value);
     twin_of(word) = value;
   }
@@ -46,7 +50,8 @@ class Tables {
   bool mend(size_t first_page, size_t end);
 
   std::byte* start_;
-  Mapping twins_;  // The front, and then each group's records.
+  Mapping twins_;       // The front, and then each group's records.
+  std::mutex in_step_;  // Held while a write has reached only one of the two.
   size_t pages_;
   size_t next_page_ = 0;
 };

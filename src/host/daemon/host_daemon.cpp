@@ -256,7 +256,8 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
                            .bind_ip = options.listen.ip,
                            .link = net::make_link(options.injection),
                            .gauge = std::make_shared<net::LinkGauge>(options.link_bits_per_second),
-                           .on_other_run = [&](Address donor) { give_way(*state, donor); }});
+                           .on_other_run = [&](Address donor) { give_way(*state, donor); },
+                           .book = &state->host().histories});
   FARFENCE_TRY(caller);
   return serve(options, *state, **cache, **caller, stop->get(), on_ready);
 }

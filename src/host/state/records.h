@@ -19,6 +19,7 @@
 #include "host/state/boot.h"
 #include "host/state/losses.h"
 #include "host/state/recorded_address.h"
+#include "net/history_book.h"
 #include "wire/messages.h"
 
 namespace farfence::host {
@@ -68,6 +69,9 @@ struct HostRecord {
   std::atomic<uint32_t> donor_count;
   std::atomic<uint64_t> configured_copies;  // The room on donors that configured reservations hold.
   alignas(kPageBytes) std::array<DonorRecord, kMaxDonors> donors;
+  // The file's ctime when a daemon last took up the book. A daemon's own stores leave that as it is.
+  std::atomic<Duration> changed_at;
+  net::HistoryBook histories;
 };
 
 struct CopyRef {

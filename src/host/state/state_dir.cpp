@@ -52,6 +52,13 @@ Custody custody_of(const fs::path& state_dir) {
   return {.device = status.st_dev, .inode = status.st_ino};
 }
 
+// The ctime, which no restoring can set. Zero if there is no state.
+Duration last_change_in(const fs::path& state_dir) {
+  struct stat status{};
+  stat((state_dir / kHostRecordName).c_str(), &status);
+  return std::chrono::seconds(status.st_ctim.tv_sec) + Duration(status.st_ctim.tv_nsec);
+}
+
 Result<RecordFile> map_record(Fd file) {
   return Mapping::shared(file.get(), sizeof(PartitionRecord)).map([&](Mapping&& mapping) {
     return RecordFile{std::move(file), std::move(mapping)};
@@ -163,10 +170,15 @@ Result<StateDir> StateDir::open(const Places& places) {
   FARFENCE_TRY(check_socket(places));
 
   const fs::path path = places.state_dir / kHostRecordName;
+  const Duration changed_at = last_change_in(places.state_dir);
   auto host = Mapping::file(path, sizeof(HostRecord));
   FARFENCE_TRY(host);
   if (!back_memory(host->bytes())) return fail("no room for {}", path.string());
   state.host_ = std::move(*host);
+  // Donors would take the counts of a restored backup for those of a machine that was set back.
+  if (changed_at == Duration() || changed_at != state.host().changed_at.load())
+    state.host().histories.begin_afresh();
+  state.host().changed_at = last_change_in(places.state_dir);
   const Custody custody = custody_of(places.state_dir);
   state.host().custody.device = custody.device;
   std::atomic_ref(state.host().custody.inode) = custody.inode;

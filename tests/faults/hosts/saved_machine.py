@@ -21,12 +21,14 @@ for module in /*.ko; do insmod $module; done
 ip link set lo up; ip link set eth0 up mtu 9000; ip address add 10.0.0.2/24 dev eth0
 (while :; do
   /bin/farfence host --config /dev/null --key-file /key --name host0 --listen 10.0.0.2:7400 --cache 32M \\
-    --polling-cores 0 --link 1Gbit {seeds}
+    --polling-cores 0 --link 1Gbit {seeds} &
+  echo $! > /run/daemon; wait $!
   echo "the daemon has ended"; sleep 1
 done) &
 until [ -S /run/farfence/host.sock ]; do sleep 0.1; done
-/bin/farfence run --attach at-once --limit 1M -- /bin/letters
-echo "answer: status $?"
+while read -r line; do
+  if [ "$line" = "kill the daemon" ]; then kill -KILL $(cat /run/daemon); else echo "$line"; fi
+done | (/bin/farfence run --attach at-once --limit 1M -- /bin/letters; echo "answer: status $?")
 sleep 1000
 """
 

@@ -17,7 +17,7 @@ class BesideAGuest(Rig):
         wait_until(lambda: all("listens on" in self.logs()[donor] for donor in self.donors))
 
     def ip(self, node):
-        return self._ips[int(node.removeprefix("donor"))]
+        return "10.0.0.2" if node == "guest" else self._ips[int(node.removeprefix("donor"))]
 
 
 def test_a_second_run_stops_and_leaves_the_first_runs_pages_alone(own_network, make_cluster):
@@ -38,7 +38,6 @@ def test_a_second_run_stops_and_leaves_the_first_runs_pages_alone(own_network, m
     assert machine.ask("read") == "b"
 
 
-@pytest.mark.known_bug("restarted-donors-serve-a-snapshot", shows="donors took")
 def test_a_second_run_stops_though_every_donor_has_restarted(own_network, make_cluster):
     rig = make_cluster(BesideAGuest, donors=2)
     machine = SavedMachine(rig)
@@ -52,3 +51,18 @@ def test_a_second_run_stops_though_every_donor_has_restarted(own_network, make_c
     machine.go_back_to("snapshot")
     wait_until(lambda: "was set back" in machine.console() or rig.counter("host_heartbeats"), PATIENCE)
     assert not rig.counter("host_heartbeats"), "donors took the snapshot for the host"
+
+
+def test_a_second_run_stops_though_its_daemon_restarts_before_it_reaches_a_donor(own_network, make_cluster):
+    rig = make_cluster(BesideAGuest, donors=2)
+    machine = SavedMachine(rig)
+    machine.save("snapshot")
+    machine.run_on()
+    assert machine.ask("fill a") == "a"
+    rig.cut(["guest"], rig.donors)
+    machine.go_back_to("snapshot")
+    assert machine.ask("kill the daemon") == "the daemon has ended"
+    heard = rig.counter("host_heartbeats")
+    rig.heal()
+    wait_until(lambda: "was set back" in machine.console() or rig.counter("host_heartbeats") > heard, PATIENCE)
+    assert "was set back" in machine.console(), "donors took the snapshot for the host"
