@@ -48,6 +48,7 @@ struct Route {
   std::deque<WaitingRequest> waiting;
   Instant probe_at = kNever;
   MissedReplies missed;
+  Ip source;       // The peer's last choice, or the wildcard if there is none to make.
   Flow main_flow;  // To the listener's address.
   Flow bulk_flow;
 
@@ -172,6 +173,8 @@ class UdpCallerPort final : public CallerPort, Gate {
 
   void send(Address to, Traffic traffic, Bytes head, Bytes payload) override {
     Route& route = route_to(to);
+    if (flows_->home().has_choice_of_source(to.ip))
+      route.source = route.peer.source.for_request(to, clock_now());
     if (join_session(route)) {
       flows_->on_request(route.flow_of(traffic), to.ip);
       send_now(route, traffic, head, payload);
@@ -212,7 +215,11 @@ class UdpCallerPort final : public CallerPort, Gate {
     return got;
   }
 
-  UdpSocket& socket_for(Route& route, Traffic traffic) { return flows_->socket_of(route.flow_of(traffic)); }
+  UdpSocket& socket_for(Route& route, Traffic traffic) {
+    UdpSocket& socket = flows_->socket_of(route.flow_of(traffic));
+    socket.choose_source(route.source);
+    return socket;
+  }
 
   Route& route_to(Address listener) {
     auto& route = seat_.by_address[listener];
@@ -313,8 +320,10 @@ class UdpCallerPort final : public CallerPort, Gate {
   // The echo of an empty ping brings the flow home.
   void review_detour(Route& route, Traffic traffic, Instant now) {
     Flow& flow = route.flow_of(traffic);
-    if (flow.review_at <= now && flows_->review(flow, now) && route.session)
+    if (flow.review_at <= now && flows_->review(flow, now) && route.session) {
+      flows_->home().choose_source(route.source);
       send_from(flows_->home(), nullptr, route, next_message(route, traffic, Purpose::ping, {}, {}));
+    }
     chase_at_ = std::min(chase_at_, flow.review_at);
   }
 
@@ -396,6 +405,7 @@ class UdpCallerPort final : public CallerPort, Gate {
       return std::nullopt;
     }
     flows_->on_answer(screened_->flow_of(traffic_of(envelope.lane)), inbox_.socket());
+    if (!screened_->source.is_any()) screened_->peer.source.on_answer();
     if (envelope.purpose == Purpose::ping_echo && message.empty()) return std::nullopt;
     CallerSession& session = *screened_->session;
     if (envelope.purpose == Purpose::path_echo) {

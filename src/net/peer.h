@@ -11,6 +11,7 @@
 #include "net/handshake.h"
 #include "net/history.h"
 #include "net/session.h"
+#include "net/source_choice.h"
 
 namespace farfence::net {
 
@@ -38,6 +39,8 @@ class Peer {
  public:
   explicit Peer(const CallerKeys& keys, std::unique_ptr<OwnHistory> history = nullptr)
       : keys_(keys), history_(std::move(history)) {}
+
+  SourceChoice source;
 
   // Null if the caller keeps none.
   [[nodiscard]] OwnHistory* history() const { return history_.get(); }

@@ -148,6 +148,15 @@ bool UdpSocket::become_dual() {
   return true;
 }
 
+Ip UdpSocket::source_for(Address to) {
+  const Fd probe = open_bound({to.ip.is_v4() ? Ip(INADDR_ANY) : Ip(), 0});
+  SocketAddress name;
+  socklen_t size = SocketAddress::kSize;
+  const bool found = probe && connect(probe.get(), SocketAddress(to).get(), SocketAddress::kSize) == 0 &&
+                     getsockname(probe.get(), name.get(), &size) == 0;
+  return found ? name.address().ip : Ip();
+}
+
 Address UdpSocket::self() const { return {address_.ip.is_any() ? kLoopbackIp : address_.ip, address_.port}; }
 
 void UdpSocket::set_class(Traffic traffic) {
@@ -179,7 +188,8 @@ UdpSocket::Sent UdpSocket::send(Address to, std::span<iovec> parts, uint16_t seg
   SocketAddress name(to);
   size_t size = 0;
   for (const iovec& part : parts) size += part.iov_len;
-  if (segment_bytes == 0 && size <= kJoinedBytes && !names_source(to) && !marked_alone)
+  const std::optional<Ip> source = source_to_name(to.ip);
+  if (segment_bytes == 0 && size <= kJoinedBytes && !source && !marked_alone)
     return send_joined(fd(), name, parts);
 
   msghdr message{.msg_name = name.get(),
@@ -188,7 +198,7 @@ UdpSocket::Sent UdpSocket::send(Address to, std::span<iovec> parts, uint16_t seg
                  .msg_iovlen = parts.size()};
   Controls controls;
   if (segment_bytes != 0) controls.add(SOL_UDP, UDP_SEGMENT, segment_bytes);
-  if (names_source(to)) controls.add_source(address_.ip);
+  if (source) controls.add_source(*source);
   if (marked_alone) controls.add_mark(to.ip);
   controls.attach_to(message);
   return outcome(sendmsg(fd(), &message, 0));

@@ -28,11 +28,19 @@ class UdpSocket {
   [[nodiscard]] Result<UdpSocket> twin() const;
 
   // Lets it send to `ip`. For the first of the other family it changes its port, and takes all the machine's
-  // addresses. Datagrams of that family then leave from the one that the kernel picks, and the others as
+  // addresses. Datagrams of that family then leave from the chosen one, and the others as
   // before. A socket on loopback stays there. True if another socket is now behind its descriptor.
   bool reach(Ip ip) {
     return ip.is_v4() != address_.ip.is_v4() && !is_dual_ && !address_.ip.is_loopback() && become_dual();
   }
+  // Whether the address that it was bound to leaves open which one it sends from.
+  [[nodiscard]] bool has_choice_of_source(Ip to) const {
+    return to.is_v4() != address_.ip.is_v4() || address_.ip.is_any();
+  }
+  // Makes that choice for the next sends. The kernel makes it for the wildcard, and for the other family.
+  void choose_source(Ip ip) { chosen_source_ = ip; }
+  // One that the kernel would choose now. The wildcard if there is none.
+  static Ip source_for(Address to);
 
   [[nodiscard]] int fd() const { return fd_.get(); }
   [[nodiscard]] Address address() const { return address_; }
@@ -61,13 +69,16 @@ class UdpSocket {
 
   static Result<UdpSocket> set_up(Fd fd, Address address);
   bool become_dual();
-  // Whether the kernel must be told the address to send from.
-  [[nodiscard]] bool names_source(Address to) const {
-    return is_dual_ && to.ip.is_v4() == address_.ip.is_v4() && !address_.ip.is_any();
+  // The address to send from, if the kernel must be told.
+  [[nodiscard]] std::optional<Ip> source_to_name(Ip to) const {
+    if (!has_choice_of_source(to)) return is_dual_ ? std::optional(address_.ip) : std::nullopt;
+    if (chosen_source_.is_any() || chosen_source_.is_v4() != to.is_v4()) return std::nullopt;
+    return chosen_source_;
   }
 
   Fd fd_;
   Address address_;
+  Ip chosen_source_;
   bool is_dual_;  // Bound to ::, whatever address_ says.
   Traffic class_ = Traffic::bulk;
   bool notes_arrivals_ = false;
