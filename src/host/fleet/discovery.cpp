@@ -5,7 +5,7 @@
 namespace farfence::host {
 namespace {
 
-constexpr Duration kBetweenCallsToSeeds = 1s;
+constexpr Duration kBetweenCalls = 1s;
 constexpr Duration kWaitForFirstWord = 200ms;
 
 }  // namespace
@@ -55,6 +55,8 @@ bool Discovery::forget(std::string_view name, Address address) {
     if (state_.record.donors[donor].identity != 0 && state_.record.donors[donor].name.view() != name)
       continue;
     if (state_.view[donor].address != address && state_.view[donor].address != Address{}) continue;
+    const uint64_t identity = state_.record.donors[donor].identity;
+    forgotten_[address] = {.identity = identity != 0 ? identity : donors_[donor].identity_by_hearsay};
     give_up(static_cast<DonorIndex>(donor));
     found = true;
   }
@@ -65,11 +67,11 @@ bool Discovery::forget(std::string_view name, Address address) {
 Instant Discovery::tick(Instant now) {
   first_tick_ = std::min(first_tick_, now);
   try_aliases();
-  return call_lost_seeds(now);
+  return std::min(call_lost_seeds(now), call_forgotten_donors(now));
 }
 
 void Discovery::on_call_answered(Address from) {
-  if (seeds_.contains(from) && watch_.cut_off()) add(from);
+  if (forgotten_.contains(from) || (seeds_.contains(from) && watch_.cut_off())) add(from);
 }
 
 // A donor that its list lacks is introduced next, and at once.
@@ -98,6 +100,11 @@ void Discovery::on_directory(DonorIndex from, size_t count, wire::Reader reader,
   for (size_t index = 0; index < addresses.size(); ++index) {
     const Address address = addresses[index];
     if (address == Address{}) continue;
+    if (const auto forgotten = forgotten_.find(address); forgotten != forgotten_.end() && !rows.empty() &&
+                                                         rows[index].identity == forgotten->second.identity) {
+      forgotten->second.call_at = std::min(forgotten->second.call_at, now);
+      continue;
+    }
     aliases_.erase(address);  // The list has changed, so another store may be there now.
     const auto donor = find(address) ? find(address) : add(address);
     if (donor && !rows.empty()) take_hearsay(*donor, rows[index]);
@@ -118,6 +125,7 @@ void Discovery::take_hearsay(DonorIndex donor, const wire::DonorRow& row) {
   view.draining = row.drain != wire::Drain::none;
   view.keeps_room_for_domain = row.keeps_room_for_domain != 0;
   if (identity == 0) {
+    donors_[donor].identity_by_hearsay = row.identity;
     view.capacity_extents = row.configured_extents;
     view.domain = row.domain_digest;
   }
@@ -152,7 +160,9 @@ std::optional<DonorIndex> Discovery::identify(DonorIndex asked, const wire::Dono
     if (successor) remember_size(*successor, info);
     return successor;
   }
-  if (state_.view[*known].up() && state_.view[*known].address != Address{}) {
+  // Another address may be forwarded to it, but without its port for bulk traffic.
+  const bool is_own_address = address == info.listens_at && generation == state_.view[*known].generation;
+  if (state_.view[*known].up() && state_.view[*known].address != Address{} && !is_own_address) {
     aliases_[address] = *known;
     watch_.suspect(*known);
     if (generation != state_.view[*known].generation) add(address);
@@ -204,10 +214,26 @@ Instant Discovery::call_lost_seeds(Instant now) {
   if (!watch_.cut_off()) return kNever;
   if (now < seeds_due_) return seeds_due_;
   for (const Address seed : seeds_) {
-    if (!find(seed))
-      state_.outgoing.add(seed, Traffic::control, {.kind = wire::Kind::trial, .id = ++state_.last_request});
+    if (!find(seed)) call(seed);
   }
-  return seeds_due_ = now + kBetweenCallsToSeeds;
+  return seeds_due_ = now + kBetweenCalls;
+}
+
+// A donor that lists one may have missed the operator's word, or may have heard it return.
+Instant Discovery::call_forgotten_donors(Instant now) {
+  Instant next = kNever;
+  for (auto& [address, forgotten] : forgotten_) {
+    if (forgotten.call_at <= now) {
+      call(address);
+      forgotten.call_at = now + kBetweenCalls;
+    }
+    next = std::min(next, forgotten.call_at);
+  }
+  return next;
+}
+
+void Discovery::call(Address address) {
+  state_.outgoing.add(address, Traffic::control, {.kind = wire::Kind::trial, .id = ++state_.last_request});
 }
 
 // Room is kept back for a donor's repair from now on, whether or not it is up.
@@ -235,6 +261,7 @@ std::optional<DonorIndex> Discovery::find_identity(uint64_t identity) const {
 }
 
 std::optional<DonorIndex> Discovery::add(Address address) {
+  forgotten_.erase(address);
   size_t index = 0;
   while (index < state_.view.size() && (state_.view[index].health != Health::gone ||
                                         copies_.count_on(static_cast<DonorIndex>(index)) != 0)) {

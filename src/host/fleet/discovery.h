@@ -38,6 +38,12 @@ class Discovery {
     // If it has no identity, but answers with another entry's: in which generation, and after which request.
     uint64_t twin_generation = 0;
     uint64_t twin_since = 0;
+    uint64_t identity_by_hearsay = 0;
+  };
+  // It gets an entry again only if it answers.
+  struct Forgotten {
+    uint64_t identity = 0;
+    Instant call_at = kNever;
   };
 
   [[nodiscard]] std::optional<DonorIndex> find_identity(uint64_t identity) const;
@@ -47,6 +53,8 @@ class Discovery {
   void take_hearsay(DonorIndex donor, const wire::DonorRow& row);
   void try_aliases();
   Instant call_lost_seeds(Instant now);
+  Instant call_forgotten_donors(Instant now);
+  void call(Address address);
   void look_for_stranger(DonorIndex to, std::span<const Address> listed, Instant now);
   bool may_be_twin(DonorIndex asked, DonorIndex known, uint64_t generation);
 
@@ -57,6 +65,7 @@ class Discovery {
   std::deque<Donor> donors_;
   std::map<Address, DonorIndex> by_address_;
   std::map<Address, DonorIndex> aliases_;  // Further addresses of donors that are known by another.
+  std::map<Address, Forgotten> forgotten_;
   std::set<Address> seeds_{state_.options.seeds.begin(), state_.options.seeds.end()};
   Instant seeds_due_{};
   Instant first_tick_ = kNever;

@@ -31,7 +31,6 @@ class ForwardedSeed(Rig):
                    {view["name"] for view in self.node("host0").get("donors", [])} >= set(self.donors))
 
 
-@pytest.mark.known_bug("forwarded-seed-hides-its-donor", shows="have one copy", depends_on_timing=True)
 def test_a_donor_that_was_met_at_a_forwarded_address_takes_repairs(own_network, make_cluster):
     rig = make_cluster(ForwardedSeed)
     job = Actor(rig, "job", "fill 32", "thread; repeat; write-any; sleep 1000", limit="4M")
@@ -53,7 +52,6 @@ def test_a_host_is_no_clone_for_reaching_a_donor_at_two_addresses(make_rig):
     rig.verify()
 
 
-@pytest.mark.known_bug("two-uplinks-break-a-mixed-fleet", shows="healthy donors are blamed", depends_on_timing=True)
 def test_a_host_whose_flows_to_the_other_family_leave_from_two_addresses(own_network, make_cluster):
     """Rules by port stand in for a route with two next hops."""
     for uplink in 1, 2:

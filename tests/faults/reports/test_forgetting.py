@@ -75,3 +75,22 @@ def test_a_donor_that_a_host_knows_only_by_hearsay_can_be_forgotten(make_rig):
     rig.await_problem("DONOR_DOWN")
     rig.cli("forget", rig.address("donor2"), "--force")
     rig.wait_for(lambda status: status["health"] == "ok" and not status["hosts"][0]["unheard_donors"])
+
+
+def test_a_forgotten_donor_comes_back_only_by_answering(make_rig):
+    """Another donor misses the command, and then tells the host of it."""
+    rig = make_rig(donors=2, donor_mib=64)
+    rig.add_donor(64)
+    rig.await_health()
+    wait_until(lambda: "donor2" in rig.members_on_disk("donor1"), PATIENCE)
+    rig.kill("donor2")
+    rig.pause("donor1")
+    wait_until(lambda: rig.cli("forget", "donor2", "--force", check=False).returncode == 0, PATIENCE)
+    rig.resume("donor1")
+    rig.cut(["donor3"], ["donor0"])  # So the host hears of it only in donor1's list.
+    rig.add_donor(64)
+    rig.await_health()
+    host = rig.entry(rig.wait_for(lambda status: "donors" in rig.entry(status, "host0")), "host0")
+    assert not host["unheard_donors"]
+    rig.revive("donor2")
+    rig.await_health()
