@@ -410,6 +410,7 @@ void Donor::keep_up(Instant now) {
   inbound_.tick(now);
   outbound_.tick(now);
   review_ended_boots(now);
+  make_room_for_owners(now);
   store_.scrub_next();
 }
 
@@ -429,6 +430,20 @@ void Donor::review_ended_boots(Instant now) {
     }
   }
   ended_extents_ = kept;
+}
+
+// Hosts that are replaced would fill the table. One that returns only has to join again. It stays a member,
+// since it may have pages on other donors.
+void Donor::make_room_for_owners(Instant now) {
+  constexpr size_t kManyOwners = layout::kMaxOwners / 2;
+  const std::vector<OwnerSummary> owners = store_.owners();
+  size_t left = owners.size();
+  for (const OwnerSummary& owner : owners) {
+    if (left <= kManyOwners) return;
+    if (owner.copies != 0 || owner.reserved.copies() != 0 || !is_silent(owner.id, now)) continue;
+    drop_owner(owner.id, now);
+    --left;
+  }
 }
 
 DonorReport Donor::report() const {
@@ -463,14 +478,18 @@ bool Donor::is_silent(const CallerId& host, Instant now) const {
 
 bool Donor::forget_host(const CallerId& id, Instant now) {
   if (!is_silent(id, now) && store_.count_copies(id) != 0) return false;
-  store_.forget(id);
+  drop_owner(id, now);
   config_.members->forget(wire::Role::host, net::identity_of(id));
+  return true;
+}
+
+void Donor::drop_owner(const CallerId& id, Instant now) {
+  store_.forget(id);
   sightings_.forget(id);
   progress_.forget(id, now);
   demand_.forget(id);
   reservations_.forget(id);
   frees_.forget(id);
-  return true;
 }
 
 }  // namespace farfence::donor

@@ -116,6 +116,8 @@ class Donor {
   wire::DonorInfo describe_self(Instant now);
   [[nodiscard]] bool is_silent(const CallerId& host, Instant now) const;
   void review_ended_boots(Instant now);
+  void make_room_for_owners(Instant now);
+  void drop_owner(const CallerId& id, Instant now);
   void send_heartbeats(Instant now, Sender& sender);
   void keep_up(Instant now);
 
