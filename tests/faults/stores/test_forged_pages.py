@@ -27,6 +27,13 @@ if os.fork() == 0:
     os._exit(memory[::4096] != expected)
 print(os.waitstatus_to_exitcode(os.wait()[1]), flush=True)
 """
+SLEEPS_ON_A_LARGE_MAPPING = """
+import mmap
+memory = mmap.mmap(-1, 110 << 30, flags=mmap.MAP_PRIVATE)
+memory[:32 << 20:4096] = b"x" * 8192
+print("ready", flush=True)
+input()
+"""
 
 
 def forge_at_donor0(rig, every=1):
@@ -111,6 +118,15 @@ def test_a_child_whose_copies_all_come_from_a_forger_does_not_wait(make_rig):
     assert ask(program, "fork") == "forked"
     rig.revive("donor1")
     assert ask(program, "read") in ("0", str(-signal.SIGBUS))
+
+
+def test_a_host_finds_a_forgery_in_pages_that_no_program_reads(make_rig):
+    """So large a process has an extent read back every five seconds."""
+    rig = make_rig(donors=2, donor_mib=140 << 10)
+    program = rig.start([sys.executable, "-c", SLEEPS_ON_A_LARGE_MAPPING], limit="8M")
+    assert next_line(program) == "ready"
+    forge_at_donor0(rig)
+    wait_until(lambda: "donor donor0 has a forged page" in rig.logs()["host0"], PATIENCE)
 
 
 @pytest.mark.known_bug("unread-forgery-counts-as-a-copy", shows="the last right copy")

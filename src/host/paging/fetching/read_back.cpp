@@ -10,6 +10,7 @@ constexpr size_t kJobsAtOnce = 8;
 constexpr unsigned kFailuresOfForgery = 3;  // Fewer may be the network's doing.
 constexpr unsigned kRoundsOfMending = 3;
 constexpr unsigned kSendingsToSource = 5;  // Then the next is tried.
+constexpr Duration kRoundOfPatrol = 36h;   // As long as the scrub of a donor of 2 TiB.
 constexpr Duration kRest = 200ms;
 constexpr Duration kAfterMend = 2ms;  // The read might overtake the write.
 
@@ -23,8 +24,8 @@ const OpenedReply::Item* item_for(const OpenedReply& reply, Page page) {
 
 Instant ReadBack::step(Lane& lane, Instant now) {
   ExtentMap& map = context_.map;
+  Instant next = patrol(now);
   start_jobs(now);
-  Instant next = kNever;
   for (auto at = jobs_.begin(); at != jobs_.end();) {
     const Extent extent = at->first.first;
     Job& job = at->second;
@@ -48,6 +49,25 @@ Instant ReadBack::step(Lane& lane, Instant now) {
   }
   if (map.has_changed()) return now;  // For Repair, which has had its turn.
   return rests_.empty() ? next : std::min(next, rests_.front().first);
+}
+
+Instant ReadBack::patrol(Instant now) {
+  ExtentMap& map = context_.map;
+  const auto& extents = map.open_extents();
+  if (extents.empty()) return kNever;
+  const Duration gap = kRoundOfPatrol / std::ssize(extents);
+  patrolled_at_ = std::min(patrolled_at_, now);
+  if (now < patrolled_at_ + gap) return patrolled_at_ + gap;
+  patrolled_at_ = now;
+  const auto next = extents.lower_bound(next_to_patrol_);
+  const Extent extent = next != extents.end() ? *next : *extents.begin();
+  next_to_patrol_ = extent + 1;
+  for (const Copy& copy : map.copies(extent)) {
+    if (!map.written(extent) || !copy.complete || !map.view()[copy.donor()].up()) continue;
+    map.note_unread(extent, copy.id());
+    map.ask_for_read_back(extent, copy.id());
+  }
+  return now + gap;
 }
 
 void ReadBack::start_jobs(Instant now) {

@@ -11,6 +11,8 @@ namespace farfence::host {
 
 // Reads a copy's unread pages (see ExtentMap) only to see that they open, which no donor can tell.
 //
+// Slowly it also *patrols* all the others, so that no forgery counts as a copy for good.
+//
 // A page that keeps failing is forged. It is then read from the other copies, and the first that opens is
 // written over it, under the same version. So nothing is dropped, and a false alarm does no harm.
 //
@@ -58,6 +60,8 @@ class ReadBack {
     [[nodiscard]] CopyRef asked() const { return sources.empty() ? copy : sources.back(); }
   };
 
+  // Returns when to call again.
+  Instant patrol(Instant now);
   void start_jobs(Instant now);
   // False if the pass is over.
   bool choose_batch(Extent extent, Job& job);
@@ -76,6 +80,8 @@ class ReadBack {
   std::deque<std::pair<Instant, CopyOfExtent>> rests_;  // After a pass that left pages unread, until then.
   absl::btree_set<CopyOfExtent> resting_;
   LinkScheduler::Turn turn_;
+  Extent next_to_patrol_ = 0;
+  Instant patrolled_at_ = kNever;
   uint16_t last_request_ = 0;
 };
 
