@@ -13,10 +13,12 @@
 #include "donor/server.h"
 #include "donor/store/store_file.h"
 #include "donor/store_watch.h"
+#include "donor/trustee.h"
 #include "members/members_file.h"
 #include "net/address.h"
 #include "net/history.h"
 #include "net/resolver.h"
+#include "net/udp_socket.h"
 
 namespace farfence::donor {
 
@@ -29,7 +31,19 @@ TmpfsMedium::Options medium_options(const DonorOptions& options) {
           .claim = claim_of(options.cluster_keys.held().front()->key, options.listen, options.name),
           .bounds = own_memory_bounds(),
           .has_hidden_cgroups = has_hidden_cgroups(),
-          .unbacked = options.unbacked};
+          .unbacked = options.unbacked,
+          .left_file = Trustee::instance().held("store")};
+}
+
+// Any user could bind a port that was free for a moment.
+Result<net::UdpSocket> claim_port(Address address) {
+  Trustee& trustee = Trustee::instance();
+  if (auto left = net::UdpSocket::share(trustee.held("port"), address); left && left->address() == address)
+    return left;
+  trustee.release("port");
+  auto port = net::UdpSocket::bind(address);
+  if (port) trustee.entrust("port", port->fd());
+  return port;
 }
 
 class StoredHistories final : public net::HistoryKeeper {
@@ -48,7 +62,7 @@ class StoredHistories final : public net::HistoryKeeper {
   Store& store_;
 };
 
-Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
+Result<> serve(const DonorOptions& options, Store& store, int port, int stop_fd,
                const std::function<void(Address)>& on_ready) {
   const auto link = net::make_link(options.injection);
   const auto gauge = std::make_shared<net::LinkGauge>(options.link_bits_per_second);
@@ -59,6 +73,7 @@ Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
                                                .gauge = gauge,
                                                .urgent_sockets = Readers::most_threads(Traffic::urgent),
                                                .batch_sockets = Readers::most_threads(Traffic::batch),
+                                               .bound_socket = port,
                                                .keeper = &histories});
   FARFENCE_TRY(listener);
   const auto caller =
@@ -82,7 +97,6 @@ Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
                .members = members},
               store);
   gauge->report_to([&](double rate) { donor.set_link_rate(rate); });
-  const auto key_follower = options.cluster_keys.follow();
   const auto resolver = net::keep_resolving(options.seed_names, [&](Address seed) { donor.add_seed(seed); });
   Server server(donor, **listener, options.polls, options.cluster_keys, options.operators_file);
   spdlog::info("donor listens on {}; store {:016x} has {} of {} committed", address, store.identity(),
@@ -108,7 +122,7 @@ auto about_store(const DonorOptions& options) {
   };
 }
 
-Result<> open_and_serve(const DonorOptions& options, TmpfsMedium& medium, int signal_fd,
+Result<> open_and_serve(const DonorOptions& options, TmpfsMedium& medium, int port, int signal_fd,
                         const std::function<void(Address)>& on_ready) {
   const auto store = Store::open(medium, {extents_of(options), random_value<uint64_t>() | 1,
                                           random_value<uint64_t>() / 2 + 1, medium_options(options).claim});
@@ -118,7 +132,7 @@ Result<> open_and_serve(const DonorOptions& options, TmpfsMedium& medium, int si
 
   std::jthread keeper([&](const std::stop_token& stop) { keep_memory(*store, medium, stop); });
   StoreWatch watch(options.store_path, medium, *store, signal_fd);
-  FARFENCE_TRY(serve(options, *store, watch.halt_fd(), on_ready));
+  FARFENCE_TRY(serve(options, *store, port, watch.halt_fd(), on_ready));
   keeper = {};
   return watch.save().map_error(about_store(options));
 }
@@ -142,9 +156,18 @@ Result<> run_donor(const DonorOptions& options, const std::function<void(Address
       TmpfsMedium::open(options.store_path, medium_options(options)).map_error(about_store(options));
   FARFENCE_TRY(medium);
   (*medium)->survive_bus_errors();
+  const auto port = claim_port(options.listen);
+  FARFENCE_TRY(port);
   // It goes round again after the store has been copied to its path.
-  while (!signals->readable()) FARFENCE_TRY(open_and_serve(options, **medium, signals->get(), on_ready));
-  leave_store_at_its_path(**medium);
+  while (!signals->readable()) {
+    Trustee::instance().entrust("store", (*medium)->open_unlocked().get());
+    FARFENCE_TRY(open_and_serve(options, **medium, port->fd(), signals->get(), on_ready));
+  }
+  if (const Result<> left = leave_store_at_its_path(**medium); !left) {
+    spdlog::error("this donor's store is not at its path: {}", left.error());
+  } else {
+    Trustee::instance().release("store");
+  }
   return {};
 }
 

@@ -41,12 +41,10 @@ Result<> StoreWatch::save() {
   return {};
 }
 
-void leave_store_at_its_path(TmpfsMedium& medium) {
+Result<> leave_store_at_its_path(TmpfsMedium& medium) {
   const uint64_t identity = layout::View(medium).front().header.identity;
-  while (!medium.keep_names(identity)) {
-    if (const Result<> left = medium.leave_at_path(identity); !left)
-      return spdlog::error("the next start will not find this donor's store: {}", left.error());
-  }
+  while (!medium.keep_names(identity)) FARFENCE_TRY(medium.leave_at_path(identity));
+  return {};
 }
 
 }  // namespace farfence::donor

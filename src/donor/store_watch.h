@@ -32,6 +32,6 @@ class StoreWatch {
 };
 
 // The donor's last step. It needs no room for a copy, since the file that it empties would be lost anyway.
-void leave_store_at_its_path(TmpfsMedium& medium);
+Result<> leave_store_at_its_path(TmpfsMedium& medium);
 
 }  // namespace farfence::donor

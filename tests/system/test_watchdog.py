@@ -20,6 +20,7 @@ def test_a_running_daemon_keeps_reporting(tmp_path, role):  # noqa: F811
         with subprocess.Popen([FARFENCE, role, "--config=f.toml", "--listen=127.0.0.1:0", *PLACES[role]],
                               cwd=tmp_path, env=environment) as daemon:
             try:
-                assert [manager.recv(64) for _ in range(3)] == [b"READY=1", b"WATCHDOG=1", b"WATCHDOG=1"]
+                reports = (message for message in iter(lambda: manager.recv(64), b"") if b"FDSTORE" not in message)
+                assert [next(reports) for _ in range(3)] == [b"READY=1", b"WATCHDOG=1", b"WATCHDOG=1"]
             finally:
                 daemon.kill()

@@ -126,7 +126,10 @@ Result<int> drain(const Settings& settings, Fleet& fleet, const Survey& survey, 
                 donor.status.error());
   }
   if (settings.flag("cancel")) {
-    FARFENCE_TRY(fleet.ask(donor, {{"command", "drain"}, {"cancel", true}}));
+    const auto answer = fleet.ask(donor, {{"command", "drain"}, {"cancel", true}});
+    FARFENCE_TRY(answer);
+    if (answer->at("state") == "draining")
+      return fail("{} goes on draining, because its store has left its path; see its log", donor.name);
     say(donor.name + " takes new copies again.");
     return 0;
   }

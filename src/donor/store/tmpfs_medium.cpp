@@ -53,6 +53,21 @@ Strangers strangers_at(const std::filesystem::path& path, const layout::Claim& c
                                                                   : Strangers::refused;
 }
 
+Fd reopen(int file) { return Fd(open(fmt::format("/proc/self/fd/{}", file).c_str(), O_RDWR | O_CLOEXEC)); }
+
+// A file that has been moved to another has no header.
+Fd left_store(const TmpfsMedium::Options& options) {
+  Fd file = reopen(options.left_file);
+  return file && layout::intact_header(*read_front(file)) ? std::move(file) : Fd();
+}
+
+Result<Fd> lock_store(const std::filesystem::path& path, const TmpfsMedium::Options& options) {
+  Fd left = left_store(options);
+  if (!left || is_at(left, path)) return open_locked(path, strangers_at(path, options.claim));
+  if (flock(left.get(), LOCK_EX | LOCK_NB) != 0) return fail("another donor is using it");
+  return left;
+}
+
 struct sysinfo machine() {
   struct sysinfo info{};
   FARFENCE_CHECK(sysinfo(&info) == 0);
@@ -111,7 +126,8 @@ Result<> keep_from_swap(std::span<std::byte> bytes) {
 }  // namespace
 
 Result<> TmpfsMedium::check(const std::filesystem::path& path, const Options& options) {
-  const auto file = find_store(path, strangers_at(path, options.claim));
+  Result<Fd> file = left_store(options);
+  if (!*file) file = find_store(path, strangers_at(path, options.claim));
   FARFENCE_TRY(file);
   struct stat status{};
   if (*file) {
@@ -133,7 +149,7 @@ Result<> TmpfsMedium::check(const std::filesystem::path& path, const Options& op
 
 Result<std::unique_ptr<TmpfsMedium>> TmpfsMedium::open(const std::filesystem::path& path,
                                                        const Options& options) {
-  auto file = open_locked(path, strangers_at(path, options.claim)).and_then([&](Fd locked) {
+  auto file = lock_store(path, options).and_then([&](Fd locked) {
     return check_claim(locked, options.claim).and_then([&] { return migrate(path, std::move(locked)); });
   });
   FARFENCE_TRY(file);
@@ -163,9 +179,11 @@ TmpfsMedium::TmpfsMedium(std::filesystem::path path, Fd file, const Options& opt
       start_(addresses_.bytes().data() +
              -reinterpret_cast<uintptr_t>(addresses_.bytes().data()) % kHugePageBytes) {}
 
+Fd TmpfsMedium::open_unlocked() const { return reopen(file_.get()); }
+
 // A mapping can outlast its killed process by a moment, so it must not share the descriptor that is locked.
 Result<> TmpfsMedium::map() {
-  const Fd unlocked(::open(path_of(file_).c_str(), O_RDWR | O_CLOEXEC));
+  const Fd unlocked = open_unlocked();
   if (!unlocked || mmap(start_, most_bytes_, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED | MAP_NORESERVE,
                         unlocked.get(), 0) == MAP_FAILED) {
     return fail_errno("cannot map it");

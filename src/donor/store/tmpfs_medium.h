@@ -26,6 +26,8 @@ class TmpfsMedium : public Medium {
     std::vector<MemoryBound> bounds{};
     bool has_hidden_cgroups = false;  // Above those, with limits of their own.
     bool unbacked = false;            // For tests: memory is taken only as pages are touched.
+    int left_file =
+        -1;  // That a killed process was using. If it is a store, it counts, whatever the path has.
   };
 
   // Whether it would open: its place, format and claim, room for its tables, and the memory lock. Changes
@@ -59,6 +61,8 @@ class TmpfsMedium : public Medium {
   void look_for_holes() override;
   void note_holes() { ++holes_found_; }  // Safe in a signal handler.
 
+  // Another descriptor, which keeps no later donor out.
+  [[nodiscard]] Fd open_unlocked() const;
   // Gives the file back whichever of its two names it has lost. It fails if the next start would not find it.
   // Here and below, the path must name nothing, or an unused copy of the store that has this `identity`.
   Result<> keep_names(uint64_t identity) const;

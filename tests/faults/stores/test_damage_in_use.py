@@ -12,6 +12,7 @@ import store
 from local_cluster import FARFENCE, execute, flags, wait_until
 from repair.test_room_for_repair import mount_tmpfs, move_stores  # noqa: F401
 from runs import ask
+from service_manager import ServiceManager
 from stores.test_misplaced_pages import RIGHT, writer
 
 
@@ -209,19 +210,67 @@ def test_that_drain_does_not_outlast_the_donors_process(pair):
     assert pair.node("donor0")["state"] == "up"
 
 
+def test_that_drain_cannot_be_cancelled(pair):
+    pair.copy_store("donor1").replace(pair.store("donor0"))
+    pair.wait_for(lambda status: pair.entry(status, "donor0")["state"] == "draining")
+    cancelled = pair.cli("drain", "--cancel", "donor0", check=False)
+    assert cancelled.returncode != 0 and "its store has left its path" in cancelled.stderr
+
+
+def kill_donors_with_nameless_stores(rig, mounts):
+    """Returns a program that has pages on them. They are started again, and its host is left paused."""
+    move_stores(rig, mounts)
+    program = writer(rig, 0, "1 1")
+    for donor, tmpfs in zip(rig.donors, mounts):
+        delete_both_names(rig, donor, tmpfs / donor)
+    wait_until(lambda: all("has left its path" in rig.logs()[donor] for donor in rig.donors))
+    rig.pause("host0")  # Or it would make empty copies.
+    rig.kill(*rig.donors)
+    for donor in rig.donors:
+        rig.revive(donor)
+    return program
+
+
+@pytest.fixture
+def managed_pair(pair):
+    with ServiceManager(pair.dir / "notify0") as first, ServiceManager(pair.dir / "notify1") as second:
+        pair.wrap("donor0", first.prefix)
+        pair.wrap("donor1", second.prefix)
+        yield pair
+
+
+def test_under_their_units_nameless_stores_outlast_a_kill_and_then_a_stop(mount_tmpfs, managed_pair):  # noqa: F811
+    rig, mounts = managed_pair, [mount_tmpfs(140), mount_tmpfs(140)]
+    program = kill_donors_with_nameless_stores(rig, mounts)
+    rig.kill(*rig.donors, signal_number=signal.SIGTERM)
+    for donor, tmpfs in zip(rig.donors, mounts):
+        assert store.holdings(tmpfs / donor)["copies"]
+        rig.revive(donor)
+    rig.resume("host0")
+    assert ask(program, "check") == RIGHT
+
+
+def test_under_their_units_stores_outlast_a_kill_in_the_moment_of_their_deletion(managed_pair):
+    rig = managed_pair
+    for donor in rig.donors:
+        rig.kill(donor)
+        rig.revive(donor)
+    rig.await_health()
+    program = writer(rig, 0, "1 1")
+    for donor in rig.donors:
+        rig.pause(donor)
+        own = rig.store(donor).stat()
+        rig.store(donor).unlink()
+        rig.restart(donor)
+        wait_until(rig.store(donor).exists)
+        assert os.path.samestat(rig.store(donor).stat(), own)
+    assert ask(program, "check") == RIGHT
+
+
 @pytest.mark.known_bug("nameless-stores-die-with-their-donors", shows="lost its pages")
 def test_donors_are_killed_while_their_stores_have_no_name_and_no_room_for_a_copy(mount_tmpfs, pair):  # noqa: F811
     mounts = [mount_tmpfs(140) for _ in pair.donors]
-    move_stores(pair, mounts)
-    program = writer(pair, 0, "1 1")
-    for donor, tmpfs in zip(pair.donors, mounts):
-        delete_both_names(pair, donor, tmpfs / donor)
-    wait_until(lambda: all("has left its path" in pair.logs()[donor] for donor in pair.donors))
-    pair.pause("host0")  # Or it would make empty copies.
-    for donor in pair.donors:
-        pair.kill(donor)
-    for donor in pair.donors:
-        pair.revive(donor)
+    program = kill_donors_with_nameless_stores(pair, mounts)
     assert any(store.holdings(tmpfs / donor)["copies"] for donor, tmpfs in zip(pair.donors, mounts)), \
         "the program lost its pages"
     pair.resume("host0")

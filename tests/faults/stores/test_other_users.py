@@ -11,6 +11,7 @@ import store
 from local_cluster import MiB, execute, wait_until
 from record import await_ok
 from repair.test_room_for_repair import mount_tmpfs  # noqa: F401
+from service_manager import ServiceManager
 
 NOBODY = 65534
 AS_NOBODY = ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups"]
@@ -95,6 +96,23 @@ def test_a_store_that_another_user_can_write_is_refused(make_rig, change):
     rig.kill("donor0")
     execute([*change.split(), rig.store("donor0")])
     assert f"another user can write {rig.store('donor0')}" in refusal_of_donor0(rig)
+
+
+def test_under_its_unit_a_donor_keeps_its_port_through_restarts(make_rig):
+    rig = make_rig(donors=2, donor_mib=128)
+    with ServiceManager(rig.dir / "notify") as manager:
+        rig.wrap("donor0", manager.prefix)
+        rig.kill("donor0")
+        for ending in signal.SIGKILL, signal.SIGTERM:
+            rig.revive("donor0")
+            rig.kill("donor0", signal_number=ending)
+            binder = execute([*AS_NOBODY, "/usr/bin/python3", "-c", BINDER, rig.ip("donor0")], check=False, input="")
+            assert "in use" in binder.stderr
+        rig.revive("donor0")
+        rig.await_health()
+        rig.clean_recorder()
+        rig.restart("donor1", empty=True)
+        rig.verify()
 
 
 @pytest.mark.known_bug("a-user-takes-a-donors-port", shows="in use")
