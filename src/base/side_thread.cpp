@@ -48,12 +48,16 @@ SideThread::SideThread(std::function<void()> work) {
   };
   try {
     require_room_for_thread();
-    std::thread([run, tid = tid_] {
-      begin_thread("side");
+    std::promise<bool> has_heap;
+    std::future<bool> has_begun = has_heap.get_future();
+    std::thread([run, tid = tid_, has_heap = std::move(has_heap)]() mutable {
       leave_signals_to_others();
+      if (!begin_thread("side")) return has_heap.set_value(false);
+      has_heap.set_value(true);
       *tid = gettid();
       run();
     }).detach();
+    if (!has_begun.get()) throw std::system_error(ENOMEM, std::generic_category());
   } catch (const std::system_error&) {
     run();
   }

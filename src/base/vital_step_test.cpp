@@ -18,5 +18,15 @@ TEST(VitalStep, OneThatHangsShowsThoughOthersEnd) {
   EXPECT_FALSE(VitalStep::any_began_before(clock_now() + 1ms));
 }
 
+TEST(VitalStep, OneThatIsRenewedOrExcusedDoesNot) {
+  bool excused = true;
+  VitalStep step([&] { return excused; });
+  EXPECT_FALSE(VitalStep::any_began_before(clock_now() + 1min));
+  excused = false;
+  EXPECT_TRUE(VitalStep::any_began_before(clock_now() + 1min));
+  step.renew(clock_now() + 1h);
+  EXPECT_FALSE(VitalStep::any_began_before(clock_now() + 1min));
+}
+
 }  // namespace
 }  // namespace farfence

@@ -2,6 +2,7 @@
 
 #include "base/scheduling.h"
 #include "base/thread_room.h"
+#include "base/vital_step.h"
 
 namespace farfence::donor {
 namespace {
@@ -61,6 +62,7 @@ void Copier::work(const std::stop_token& stop, net::ListenerPort& port) {
     Queue& queue = queues_.at(process);
     const net::Request& request = queue.writes.front();
     lock.unlock();
+    const VitalStep step;
     const auto clone = first_clone(request);
     const bool ready = !clone || !store_.separate({request.caller, clone->copy}) || !first_clone(request);
     if (ready) serve_(port, request);

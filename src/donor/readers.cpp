@@ -2,6 +2,7 @@
 
 #include "base/spinner.h"
 #include "base/thread_room.h"
+#include "base/vital_step.h"
 #include "donor/backlog.h"
 #include "donor/thread_count.h"
 #include "net/waiter.h"
@@ -131,7 +132,8 @@ void Readers::work(size_t index) {
   Saturation::Tally tally(saturation_, listener_.sockets(options_.traffic));
   Spinner spinner;
   LatestRead latest;
-  for (Instant began = clock_now(); !stopping_;) {
+  VitalStep step;
+  for (Instant began = clock_now(); !stopping_; step.renew(began)) {
     if (index == 0 && count.wanted(began) != wanted_) {
       wanted_ = count.wanted(began);
       count_changed_.set();
@@ -144,7 +146,8 @@ void Readers::work(size_t index) {
         if (index == 0) latest.remember(*request);
       }
     } else if (!may_spin(index, now) || !spinner.spin_once()) {
-      net::wait_readable({port->fd(), stopped_.fd()}, std::min(port->next_due(), count.next_due()));
+      net::wait_readable({port->fd(), stopped_.fd()},
+                         step.limit(std::min(port->next_due(), count.next_due())));
     } else if (latest.rehearsal() && sharing_ == 1 && port->next_due() == kNever &&
                spinner.rehearsal_due(now)) {
       serve_(*port, *latest.rehearsal(), options_.traffic, now);

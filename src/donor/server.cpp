@@ -3,6 +3,7 @@
 #include "base/scheduling.h"
 #include "base/spinner.h"
 #include "base/thread_room.h"
+#include "base/vital_step.h"
 #include "donor/commands.h"
 #include "donor/streams.h"
 #include "net/waiter.h"
@@ -73,10 +74,11 @@ void Server::serve_control() {
   begin_thread("donor-control");
   set_precedence(Precedence::serves_waiters);
   const auto port = listener_.open_port(Traffic::control);
-  while (!stopping_) {
+  for (VitalStep step; !stopping_; step.renew(clock_now())) {
     if (const auto request = port->receive()) {
       dispatch(*port, *request, Traffic::control, clock_now());
-    } else if ((net::wait_readable({readers_changed_.fd(), port->fd(), stopped_.fd()}, port->next_due()) &
+    } else if ((net::wait_readable({readers_changed_.fd(), port->fd(), stopped_.fd()},
+                                   step.limit(port->next_due())) &
                 1) != 0) {
       readers_changed_.clear();
       urgent_.follow_load();
@@ -95,10 +97,12 @@ void Server::serve_bulk(size_t index) {
   Streams streams;
   Spinner spinner;
   Crowding::Watch watch(crowding_);
-  while (!stopping_) {
+  std::atomic<bool> is_dismissed = false;
+  for (VitalStep step([&] { return is_dismissed.load(); }); !stopping_; step.renew(clock_now())) {
+    is_dismissed = false;
     if (const Instant held = donor_.bulk_held_until(); clock_now() < held) {
       busy_since = kNever;
-      net::wait_readable({stopped_.fd()}, held);
+      net::wait_readable({stopped_.fd()}, step.limit(held));
       continue;
     }
     auto request = streams.take(clock_now());
@@ -117,10 +121,11 @@ void Server::serve_bulk(size_t index) {
     if (spinner.spin_once()) continue;
     const Instant due = std::min(port->next_due(), streams.next_due());
     if (index == 0) {  // Each datagram would wake every thread that slept on the socket.
-      net::wait_readable({port->fd(), stopped_.fd()}, due);
+      net::wait_readable({port->fd(), stopped_.fd()}, step.limit(due));
     } else if (due != kNever) {
-      net::wait_readable({stopped_.fd()}, due);
+      net::wait_readable({stopped_.fd()}, step.limit(due));
     } else {
+      is_dismissed = true;
       std::unique_lock lock(summons_mutex_);
       self.summoned.wait(lock, [&] { return stopping_ || std::exchange(self.wanted, false); });
     }
@@ -166,7 +171,7 @@ void Server::pull(size_t index, net::CallerPort& caller, int stop_fd) {
   Crowding::Watch watch(crowding_);
   Instant behind_since = kNever;
   Instant helps_until{};
-  while (true) {
+  for (VitalStep step;; step.renew(clock_now())) {
     size_t replies = 0;
     for (std::optional<net::Reply> reply; replies < kRepliesPerTick && (reply = caller.receive());
          ++replies) {
@@ -185,7 +190,7 @@ void Server::pull(size_t index, net::CallerPort& caller, int stop_fd) {
     behind_since = replies == kRepliesPerTick || due <= now ? std::min(behind_since, now) : kNever;
     if (behind_since < now - kPullBacklog && index + 1 < kMaxPullers) work_to_pull_[index + 1].set();
     const uint32_t ready =
-        net::wait_readable({stop_fd, work.fd(), caller.fd()}, std::min(due, caller.next_due()));
+        net::wait_readable({stop_fd, work.fd(), caller.fd()}, step.limit(std::min(due, caller.next_due())));
     if ((ready & 1) != 0) return;
     if ((ready & 2) == 0) continue;
     work.clear();

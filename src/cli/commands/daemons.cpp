@@ -1,4 +1,5 @@
 // host, donor and keygen: what a fleet's machines run.
+#include <sys/stat.h>
 #include <systemd/sd-daemon.h>
 #include <unistd.h>
 
@@ -26,7 +27,7 @@ Options daemon_options(const Options& own) {
 // Under a unit with WatchdogSec, systemd restarts a daemon that hangs.
 std::jthread keep_watchdog_quiet() {
   return net::every_second([](const std::stop_token&) {
-    if (!VitalStep::any_began_before(clock_now() - 1s)) sd_notify(/*unset_environment=*/0, "WATCHDOG=1");
+    if (!VitalStep::any_began_before(clock_now() - 2s)) sd_notify(/*unset_environment=*/0, "WATCHDOG=1");
   });
 }
 
@@ -43,6 +44,8 @@ Result<int> be_daemon(const Invocation& call) {
   // Neither the end of its terminal nor of its log's reader is a reason to stop serving.
   std::signal(SIGHUP, SIG_IGN);
   std::signal(SIGPIPE, SIG_IGN);
+  umask(umask(0) | S_IWGRP |
+        S_IWOTH);  // Whoever can write in a directory can replace a socket or a state there.
 
   const Settings& settings = call.settings;
   const bool only_checking = settings.flag("check-config");
@@ -58,10 +61,15 @@ Result<int> be_daemon(const Invocation& call) {
   }
   weigh_own_session();
   set_precedence(Precedence::serves_waiters_soon);  // For every thread that does not choose another.
+  const bool is_watched = sd_watchdog_enabled(/*unset_environment=*/0, nullptr) > 0;
+  if (is_watched) VitalStep::begin_watching();
   std::jthread watchdog;
+  std::jthread
+      key_follower;  // It may be stuck in the key file, so it must not hold up the daemon's last steps.
   const auto announce_ready = [&](Address) {
+    if (!key_follower.joinable()) key_follower = options->cluster_keys.follow();
     sd_notify(/*unset_environment=*/0, "READY=1");
-    if (sd_watchdog_enabled(/*unset_environment=*/0, nullptr) > 0) watchdog = keep_watchdog_quiet();
+    if (is_watched) watchdog = keep_watchdog_quiet();
   };
   FARFENCE_TRY(
       serve(*options, announce_ready).or_else([](const auto&) { exit_soon_in_any_case<kExitFailure>(); }));

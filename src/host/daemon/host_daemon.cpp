@@ -197,7 +197,6 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                       Commands(options, public_key_of(state.identity_key()), fleet, members, cache, runs,
                                admission, processes, caller, waits, stalls)));
   fleet.finish_restoring();
-  const auto key_follower = options.cluster_keys.follow();
   const auto resolver =
       net::keep_resolving(options.seed_names, [&](Address seed) { fleet.discovery.add_seed(seed); });
   Bell wait_bell;
@@ -215,9 +214,9 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   require(door);
   runs.finish_restoring();
 
+  on_ready(address);
   spdlog::info("host listens on {} with {} of cache; took over {} processes", address,
                format_size(options.cache.bytes), processes.list().size());
-  on_ready(address);
   processes.tend([&] {
     signalfd_siginfo signal{};
     while (read(stop, &signal, sizeof signal) < 0) continue;

@@ -9,6 +9,7 @@
 #include "base/scheduling.h"
 #include "base/spinner.h"
 #include "base/thread_room.h"
+#include "base/vital_step.h"
 #include "host/link/reply_joiner.h"
 
 namespace farfence::host {
@@ -50,7 +51,10 @@ class PoolThreads::Thread final : public Worker {
     if (!bell->usable()) return fail("the daemon is out of file descriptors");
     equip(std::move(*port), std::move(bell));
     std::latch added(1);
-    thread_ = std::jthread([this, &added](const std::stop_token& stop) {
+    bool has_heap = false;
+    thread_ = std::jthread([this, &added, &has_heap](const std::stop_token& stop) {
+      has_heap = begin_thread(kJobNames[rank()]);
+      if (!has_heap) return added.count_down();
       running_ = true;
       tid_ = gettid();
       pool_.add(*this);
@@ -60,6 +64,7 @@ class PoolThreads::Thread final : public Worker {
       running_ = false;
     });
     added.wait();
+    if (!has_heap) return fail("cannot start a thread: {}", strerror(ENOMEM));
     return {};
   } catch (const std::system_error& error) {
     return fail("cannot start a thread: {}", error.what());
@@ -69,6 +74,8 @@ class PoolThreads::Thread final : public Worker {
   void interrupt() const { tgkill(getpid(), tid_, SIGURG); }
 
  private:
+  [[nodiscard]] size_t rank() const { return static_cast<size_t>(owner_.pools_.job_of(pool_)); }
+
   // A thread that has retired holds no descriptor.
   void equip(std::unique_ptr<net::CallerPort> port, std::unique_ptr<Bell> bell) {
     const std::scoped_lock lock(socket_mutex_, bell_mutex_);
@@ -77,16 +84,17 @@ class PoolThreads::Thread final : public Worker {
   }
 
   void run(const std::stop_token& stop) {
-    const auto rank = static_cast<size_t>(owner_.pools_.job_of(pool_));
-    begin_thread(kJobNames[rank]);
-    set_precedence(kPrecedences[rank]);
+    set_precedence(kPrecedences[rank()]);
     const std::stop_callback wake(stop, [&] { ring(); });
     Spinner spinner;
+    // A process can hold up a visit for ever, and would do the same to the next daemon.
+    VitalStep step([this] { return is_visiting(); });
     for (Instant idle_since = kNever; !stop.stop_requested();) {
       const bool worked = pool_.step(*this);
       const Instant now = clock_now();
+      step.renew(now);
       // A relief takes as long as a miss, so it is left to those whose own work is no more urgent.
-      for (const Job job : std::span(kJobs).first(rank)) owner_.pools_[job].supervise(now);
+      for (const Job job : std::span(kJobs).first(rank())) owner_.pools_[job].supervise(now);
       if (worked) {
         idle_since = kNever;
         continue;
@@ -96,18 +104,18 @@ class PoolThreads::Thread final : public Worker {
       const Pool::Rest rest = pool_.rest(*this, spinner.spinning(now) && owner_.has_spare_core_);
       if (rest.retire) return;
       if (rest.sleep) {
-        sleep(rest);
+        sleep(step.limit(rest.until), rest.listen);
       } else if (now - idle_since > kOfferCoreAfter) {
         spinner.spin_once();
       }
     }
   }
 
-  void sleep(const Pool::Rest& rest) {
+  void sleep(Instant due, bool listen) {
     std::unique_lock lock(socket_mutex_);
-    const Instant until = std::min({rest.until, port_->next_due(), joiner_.next_due()});
+    const Instant until = std::min({due, port_->next_due(), joiner_.next_due()});
     lock.unlock();
-    const int signals = rest.listen ? owner_.signals_of(pool_).epoll.get() : -1;
+    const int signals = listen ? owner_.signals_of(pool_).epoll.get() : -1;
     bell_->sleep(until, port_->fd(), signals);
     bell_->take();
     if (owner_.standby_dozes_ && owner_.standby_dozes_.exchange(false)) owner_.standby_bell_.ring();
@@ -192,8 +200,9 @@ void PoolThreads::stand_by(const std::stop_token& stop) {
   Duration gap = kLongestGap;
   uint64_t visits = 0;
   Instant active_at = clock_now();
-  while (!stop.stop_requested()) {
+  for (VitalStep step; !stop.stop_requested();) {
     const Instant now = clock_now();
+    step.renew(now);
     if (standby_bell_.take()) active_at = now;
     const uint64_t before = std::exchange(visits, 0);
     for (const Job job : kJobs) {
@@ -216,7 +225,7 @@ void PoolThreads::stand_by(const std::stop_token& stop) {
     standby_dozes_ = now - active_at > kDozeAfter;
     const bool dozes =
         standby_dozes_ && std::ranges::all_of(kJobs, [&](Job job) { return pools_[job].is_asleep(); });
-    standby_bell_.sleep(dozes ? kNever : now + gap);
+    standby_bell_.sleep(step.limit(dozes ? kNever : now + gap));
   }
 }
 

@@ -27,6 +27,7 @@ class Worker : private Sender {
   virtual void ring() = 0;
   // Whether the thread waits for something other than a core.
   [[nodiscard]] virtual bool is_blocked() const { return true; }
+  [[nodiscard]] bool is_visiting() const { return visiting_ != 0; }
 
   ReplyTimes reply_times_;      // Of what receive last returned.
   SpinningMutex socket_mutex_;  // Others read the socket while this thread is busy or held up.

@@ -4,10 +4,7 @@ import contextlib
 import ctypes
 import os
 import random
-import select
 import signal
-import socket
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -18,9 +15,11 @@ from fleets import holds_within, loads
 from local_cluster import of_each_thread, wait_until
 from record import CLIENTS, PATIENCE
 from runs import restart_host
+from service_manager import ServiceManager
 
 PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
 OWNER_BYTES = 256
+PLACES_OF_OWNERS = range(store.OWNERS, store.COPY_RECORDS, OWNER_BYTES)
 
 
 def test_it_reads_only_its_own_memory_after_a_pause_in_which_a_new_donor_took_its_rescues(make_rig):
@@ -41,7 +40,7 @@ def test_it_reads_only_its_own_memory_after_a_pause_in_which_a_new_donor_took_it
 
 
 @contextlib.contextmanager
-def stopped_workers(pid):
+def stopped(pid, threads):
     """They go on when the thread that traces them ends."""
     ptrace = ctypes.CDLL(None).ptrace
 
@@ -49,43 +48,48 @@ def stopped_workers(pid):
         return all(ptrace(request, thread, None, None) == 0 for request in (PTRACE_SEIZE, PTRACE_INTERRUPT))
 
     workers = [int(thread.name) for thread, name in of_each_thread(pid, "comm").items()
-               if name.startswith(("urgent", "bulk", "standby"))]
+               if name.startswith(threads)]
     with ThreadPoolExecutor(1) as tracer:
         assert sum(tracer.map(stop, workers))
         yield
 
 
-@pytest.mark.known_bug("watchdog-is-fed-during-a-hang", shows="it still reports", depends_on_timing=True)
-def test_it_stops_reporting_to_the_watchdog_when_its_workers_hang(rig):
-    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
-        def hears_from_it():
-            return select.select([manager], [], [], 3)[0] and manager.recv(64)
+@pytest.mark.parametrize("node, threads", [
+    ("host0", "urgent"), ("host0", "standby"), ("donor0", "donor-control"), ("donor0", "donor-urgent"),
+    ("donor0", "donor-bulk")])
+def test_a_daemon_reports_to_the_watchdog_only_while_no_thread_hangs(make_rig, node, threads):
+    rig = make_rig(donors=2, donor_mib=16)
+    with ServiceManager(rig.dir / "notify") as manager:
+        def reports_within(seconds):
+            before = manager.watchdog_reports
+            return holds_within(seconds, lambda: manager.watchdog_reports > before)
 
-        manager.bind(str(rig.dir / "notify"))
-        rig.wrap("host0", ["env", f"NOTIFY_SOCKET={manager.getsockname()}", "WATCHDOG_USEC=30000000"])
-        restart_host(rig)
-        job = Actor(rig, "job", "fill 32", "read", limit="4M")
-        wait_until(lambda: hears_from_it() == b"WATCHDOG=1")
-        time.sleep(1)  # Idle workers hold no lock that would stop the other threads too.
-        with stopped_workers(rig.pid("host0")):
-            is_served = job.ask("read", patience=2) == 0
-            assert is_served or holds_within(6, lambda: not hears_from_it()), "it still reports that it is well"
+        rig.wrap(node, manager.prefix)
+        rig.restart(node)
+        wait_until(lambda: manager.watchdog_reports > 3, PATIENCE, what="an idle daemon to go on reporting")
+        with stopped(rig.pid(node), threads):
+            wait_until(lambda: not reports_within(3), what="its reports to end")
+        assert reports_within(PATIENCE)
+
+
+def owners_in(path):
+    with open(path, "rb") as file:
+        records = [os.pread(file.fileno(), OWNER_BYTES, place) for place in PLACES_OF_OWNERS]
+    return [record for record in records if any(record[-8:])]
 
 
 def multiply_owner(path):
     """Fills a stopped store's table with hosts like its only one, each with a key and a home of its own."""
     xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
     xxh3.argtypes, xxh3.restype = (ctypes.c_char_p, ctypes.c_size_t), ctypes.c_uint64
-    dice, places = random.Random(1), range(store.OWNERS, store.COPY_RECORDS, OWNER_BYTES)
+    dice = random.Random(1)
     with open(path, "r+b") as file:
-        records = [os.pread(file.fileno(), OWNER_BYTES, place) for place in places]
-        for record in [record for record in records if any(record[-8:])]:
-            for place in places:
+        for record in owners_in(path):
+            for place in PLACES_OF_OWNERS:
                 fields = dice.randbytes(32) + record[32:96] + dice.randbytes(8) + record[104:-8]
                 os.pwrite(file.fileno(), fields + (xxh3(fields, len(fields)) | 1 << 63).to_bytes(8, "little"), place)
 
 
-@pytest.mark.known_bug("departed-hosts-fill-the-donors-table", shows="told to fill 16: ENOMEM")
 def test_a_new_host_joins_after_thousands_have_been_shut_down_for_good(make_rig):
     """Really replacing so many takes minutes, so what one has left in the stores is multiplied."""
     rig = make_rig(donors=2, donor_mib=64)
@@ -95,7 +99,7 @@ def test_a_new_host_joins_after_thousands_have_been_shut_down_for_good(make_rig)
     for donor in rig.donors:
         multiply_owner(rig.store(donor))
         rig.revive(donor)
-    time.sleep(12)  # Donors drop no host until they have listened for it in vain.
+    wait_until(lambda: all(len(owners_in(rig.store(donor))) < 4000 for donor in rig.donors), PATIENCE)
     rig.add_host(cache="64M")
     wait_until(lambda: "listens on" in rig.logs()["host1"], PATIENCE)
     Actor(rig, "job", "fill 16", "read", host=1)

@@ -39,12 +39,8 @@ def test_the_metrics_come_beside_a_stuck_key_file(rig):
     await_report_of_it(rig)
 
 
-@pytest.mark.known_bug("stuck-key-file-blinds-monitoring", shows="for it to stop", depends_on_timing=True)
 def test_such_a_donor_stops_in_order(rig):
     await_report_of_it(rig)
     os.kill(rig.pid("donor0"), signal.SIGTERM)
-    try:
-        wait_until(lambda: rig.daemon("donor0").poll() == 0, 3, what="it to stop")
-    finally:
-        rig.daemon("donor0").kill()
-        rig.await_exit("donor0")
+    assert rig.await_exit("donor0") == 0
+    assert rig.store("donor0").stat().st_nlink == 1, "it left out its last steps"
