@@ -18,6 +18,7 @@ add_library(farfence_pager STATIC
   fleet/reservations.cpp
   fleet/room_claim.cpp
   fleet/trials.cpp
+  fleet/wants.cpp
   link/link_scheduler.cpp
   link/reply_joiner.cpp
   link/weighted_queue.cpp
@@ -44,7 +45,6 @@ add_library(farfence_pager STATIC
   paging/parents_copies.cpp
   paging/partition.cpp
   paging/room/charge.cpp
-  paging/room/relatives.cpp
   paging/room/write_room.cpp
   pools/pool.cpp
   pools/pooled_partition.cpp
@@ -52,12 +52,12 @@ add_library(farfence_pager STATIC
   pools/roster.cpp
   pools/turn_queue.cpp
   replicas/audits.cpp
+  replicas/clearing.cpp
   replicas/clone_room.cpp
   replicas/commitment.cpp
   replicas/extent_map.cpp
   replicas/grants.cpp
   replicas/inquest.cpp
-  replicas/parting.cpp
   replicas/repair.cpp
   state/records.cpp)
 target_link_libraries(farfence_pager PUBLIC

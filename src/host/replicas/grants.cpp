@@ -30,6 +30,7 @@ channel::Refusal Grants::place(Extent extent, const Copies& partners, PlacementR
   if (!placed) return placed.error();
   map_.make_way(extent, partners);
   ask(extent, *placed, request.ceiling);
+  pending_[placed->id].despite_drain = request.despite_drain;
   return channel::Refusal::none;
 }
 
@@ -39,30 +40,6 @@ void Grants::add_copy_on(Extent extent, DonorIndex donor, Ceiling ceiling) {
 
 void Grants::add_clone(Extent extent, const Copy& original, Ceiling ceiling) {
   ask(extent, fleet_.copies.add_on(original.donor()), ceiling, original);
-}
-
-void Grants::add_shared_clone(Extent extent, const Copy& original) {
-  const CopyRef clone = fleet_.copies.add_on(original.donor(), /*takes_room=*/false);
-  ask(extent, clone, wire::kFullCeiling, original);
-  pending_[clone.id].item.sharing = wire::Sharing::share;
-}
-
-std::optional<bool> Grants::part(Extent extent, const Copy& copy, Ceiling ceiling) {
-  if (const auto answer = parted_.find(copy.id()); answer != parted_.end()) return answer->second;
-  const wire::GrantItem item{.copy = copy.id(),
-                             .clone_of = fleet_.last_copy(),
-                             .tag = extent,
-                             .sharing = wire::Sharing::part,
-                             .attempt = parting_};
-  if (pending_.insert({copy.id(), {.item = item, .donor = copy.donor(), .ceiling = ceiling}}).second)
-    due_ = {};
-  return std::nullopt;
-}
-
-void Grants::begin_parting() {
-  ++parting_;
-  parted_.clear();
-  std::erase_if(pending_, [](const auto& entry) { return entry.second.item.sharing == wire::Sharing::part; });
 }
 
 void Grants::confirm(Extent extent, const Copy& copy, Ceiling ceiling) {
@@ -97,7 +74,7 @@ Instant Grants::send(Outgoing& outgoing, Instant now) {
     return copy == nullptr || copy->donor() != entry.second.donor ||
            (copy->granted && !map_.view()[copy->donor()].up());
   };
-  std::map<std::tuple<DonorIndex, uint32_t, uint64_t>, std::vector<wire::GrantItem>> batches;
+  std::map<std::tuple<DonorIndex, uint32_t, uint64_t, bool>, std::vector<wire::GrantItem>> batches;
   auto entry = pending_.lower_bound(next_);
   for (int seen = 0; seen < kMostAtOnce && entry != pending_.end(); ++seen) {
     if (is_obsolete(*entry)) {
@@ -109,12 +86,12 @@ Instant Grants::send(Outgoing& outgoing, Instant now) {
     if (grant.sendings.count != 0) fleet_.note_unanswered(grant.donor, grant.sendings);
     grant.sendings.add(now);
     const uint32_t ceiling = grant.ceiling.on(map_.view()[grant.donor].capacity_extents);
-    batches[{grant.donor, ceiling, grant.ceiling.reserved_heard}].push_back(grant.item);
+    batches[{grant.donor, ceiling, grant.ceiling.reserved_heard, grant.despite_drain}].push_back(grant.item);
     grant.due = now + kPatience + 4 * fleet_.round_trip(grant.donor);
   }
   next_ = entry != pending_.end() ? entry->first : 0;
   for (const auto& [key, items] : batches) {
-    const auto [donor, ceiling, reserved_heard] = key;
+    const auto [donor, ceiling, reserved_heard, despite_drain] = key;
     for (std::span rest(items); !rest.empty();) {
       const auto batch = rest.first(std::min(rest.size(), wire::kMaxCopiesPerMessage));
       const wire::Header header{.kind = wire::Kind::grant, .count = static_cast<uint16_t>(batch.size())};
@@ -123,7 +100,8 @@ Instant Grants::send(Outgoing& outgoing, Instant now) {
                            .ceiling_millionths = ceiling,
                            .knows_of_drain = map_.view()[donor].draining ? 1U : 0U,
                            .drains_heard = fleet_.room.drains_heard_from(donor),
-                           .reserved_heard = reserved_heard})
+                           .reserved_heard = reserved_heard,
+                           .despite_drain = despite_drain ? 1U : 0U})
           .put_all(batch);
       rest = rest.subspan(batch.size());
     }
@@ -135,9 +113,6 @@ void Grants::on_reply(const wire::Header& header, wire::Reader reader) {
   for (const wire::GrantItem& answer : reader.take<wire::GrantItem>(header.count)) {
     const auto found = pending_.find(answer.copy);
     if (found == pending_.end() || !map_.is_current(found->second.donor, header)) continue;
-    if (const wire::GrantItem& asked = found->second.item;
-        answer.sharing != asked.sharing || answer.attempt != asked.attempt)
-      continue;
     if (answer.status == wire::Status::drain_unheard) {
       fleet_.watch.ask_for_news(found->second.donor);
       found->second.sendings = {};
@@ -149,14 +124,8 @@ void Grants::on_reply(const wire::Header& header, wire::Reader reader) {
     const Extent extent = grant.item.tag;
     const Copy* copy = map_.find(extent, answer.copy);
     if (copy == nullptr || copy->donor() != grant.donor) continue;
-    if (answer.sharing == wire::Sharing::part && answer.status != wire::Status::no_such_copy) {
-      parted_[answer.copy] = answer.status == wire::Status::ok;
-      if (answer.status != wire::Status::ok) fleet_.placer.note_full(grant.donor, grant.ceiling);
-      continue;
-    }
     if (answer.status == wire::Status::ok) {
-      // Only a fork knows that the original is as it should be.
-      map_.set_granted(extent, answer.copy, grant.item.clone_of != 0 && !map_.committed(extent));
+      map_.set_granted(extent, answer.copy, grant.item.clone_of != 0);
       if (grant.put_off) advanced_ = true;
       continue;
     }
