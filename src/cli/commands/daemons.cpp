@@ -44,8 +44,8 @@ Result<int> be_daemon(const Invocation& call) {
   // Neither the end of its terminal nor of its log's reader is a reason to stop serving.
   std::signal(SIGHUP, SIG_IGN);
   std::signal(SIGPIPE, SIG_IGN);
-  umask(umask(0) | S_IWGRP |
-        S_IWOTH);  // Whoever can write in a directory can replace a socket or a state there.
+  umask(022);  // Other users pass through its directories, and must not change them. Secrets set their own
+               // modes.
 
   const Settings& settings = call.settings;
   const bool only_checking = settings.flag("check-config");

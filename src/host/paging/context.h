@@ -52,8 +52,7 @@ struct Context : PartitionParts {
         sealer(replicas.record.key, replicas.record.sealing()) {}
 
   [[nodiscard]] uint64_t free_frames() const {
-    const uint64_t allowance = allowance_but_for(forfeited);
-    return allowance > table.held() ? allowance - table.held() : 0;
+    return minus_or_zero(allowance_but_for(forfeited), table.held());
   }
   [[nodiscard]] uint64_t allowance_but_for(uint64_t spare) const {
     return std::max(frames.allowance(), spare) - spare;

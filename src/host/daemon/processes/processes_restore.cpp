@@ -84,8 +84,7 @@ void run_side_by_side(size_t count, const std::function<void(size_t)>& task) {
     while (helpers.size() + 1 < std::min<size_t>(count, usable_cores()) && next < count) {
       require_room_for_thread();
       helpers.emplace_back([&] {
-        begin_thread("restorer");
-        work();
+        if (begin_thread("restorer")) work();
       });
     }
   } catch (const std::system_error& error) {
@@ -170,7 +169,7 @@ Result<> Processes::reopen_runs(std::vector<RecordedRun> recorded, std::span<Sur
   for (Survivor& survivor : survivors) by_run.emplace(survivor.partition().client.run, &survivor);
   std::vector<std::shared_ptr<Run>> reopened;
   for (auto& [file, record, holders] : recorded) {
-    if (!record || (holders.empty() && !by_run.contains(record->token))) {
+    if (!record || (holders.empty() && !by_run.contains(record->token) && !runs_.is_tied(record->token))) {
       file.remove();
       continue;
     }
