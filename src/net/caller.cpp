@@ -76,8 +76,9 @@ class UdpCaller final : public Caller {
         bind_ip_(options.bind_ip),
         link_(options.link),
         gauge_(options.gauge),
-        on_other_run_(options.on_other_run),
-        book_(options.book) {}
+        on_other_run_(options.on_other_run) {
+    if (options.book != nullptr) read(*options.book);
+  }
 
   Result<std::unique_ptr<CallerPort>> open_port() override;
 
@@ -124,6 +125,18 @@ class UdpCaller final : public Caller {
   }
 
  private:
+  // Only once, since a backup may be copied over it in use.
+  void read(HistoryBook& book) {
+    books_key_ = book.key;
+    for (HistoryCounts& entry : book.entries) {
+      if (const uint64_t name = entry.name; name != 0) {
+        inherited_[name] = std::make_unique<OwnHistory>(name, &entry);
+      } else {
+        free_entries_.push_back(&entry);
+      }
+    }
+  }
+
   // A clone works out the same name, even for a listener that it meets later. No two addresses may share one,
   // since they could be one listener's.
   std::unique_ptr<OwnHistory> history_with(Address listener) {
@@ -131,8 +144,12 @@ class UdpCaller final : public Caller {
       return std::bit_cast<std::array<uint64_t, 4>>(derive_key(key, "history", {bytes_of(listener)}))[0] | 1;
     };
     const uint64_t name = name_under(books_key_);
-    HistoryCounts* const saved = book_ != nullptr ? book_->entry_for(name) : nullptr;
-    return std::make_unique<OwnHistory>(saved != nullptr ? name : name_under(life_), saved);
+    if (auto inherited = inherited_.extract(name)) return std::move(inherited.mapped());
+    if (free_entries_.empty()) return std::make_unique<OwnHistory>(name_under(life_));
+    HistoryCounts* const entry = free_entries_.back();
+    free_entries_.pop_back();
+    entry->name = name;
+    return std::make_unique<OwnHistory>(name, entry);
   }
 
   [[nodiscard]] std::shared_ptr<CallerSession> session_with(Address listener) const {
@@ -146,10 +163,11 @@ class UdpCaller final : public Caller {
   const std::shared_ptr<InjectedLink> link_;
   const std::shared_ptr<LinkGauge> gauge_;
   const std::function<void(Address)> on_other_run_;
-  HistoryBook* const book_;
-  const Key books_key_ = book_ != nullptr ? book_->key : Key();  // The book may be overwritten in use.
+  Key books_key_{};
   const Key life_ = random_value<Key>();
   mutable std::mutex mutex_;
+  std::map<uint64_t, std::unique_ptr<OwnHistory>> inherited_;  // By name, until their listeners are called.
+  std::vector<HistoryCounts*> free_entries_;
   std::map<Address, Peer> peers_;
   std::vector<Seat> free_seats_;
   uint32_t seat_count_ = 0;

@@ -25,15 +25,6 @@ struct HistoryBook {
     key = random_value<Key>();
     for (HistoryCounts& entry : entries) entry.name = entry.steps = entry.answers = 0;
   }
-
-  // Null if the book is full. For one thread at a time.
-  HistoryCounts* entry_for(uint64_t name) {
-    for (HistoryCounts& entry : entries) {
-      if (entry.name == 0) entry.name = name;
-      if (entry.name == name) return &entry;
-    }
-    return nullptr;
-  }
 };
 
 }  // namespace farfence::net
