@@ -200,7 +200,6 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                       Commands(options, public_key_of(state.identity_key()), fleet, members, cache, runs,
                                admission, processes, caller, waits, stalls)));
   fleet.finish_restoring();
-  const auto key_follower = options.cluster_keys.follow();
   const auto resolver =
       net::keep_resolving(options.seed_names, [&](Address seed) { fleet.discovery.add_seed(seed); });
   Bell wait_bell;
@@ -219,9 +218,9 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   runs.finish_restoring();
   runs.update_records();
 
+  on_ready(address);
   spdlog::info("host listens on {} with {} of cache; took over {} processes", address,
                format_size(options.cache.bytes), processes.list().size());
-  on_ready(address);
   processes.tend([&] {
     for (const std::string& remark : admission.restore_own_terms()) spdlog::warn("{}", remark);
     signalfd_siginfo signal{};
@@ -264,7 +263,8 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
                            .bind_ip = options.listen.ip,
                            .link = net::make_link(options.injection),
                            .gauge = std::make_shared<net::LinkGauge>(options.link_bits_per_second),
-                           .on_other_run = [&](Address donor) { give_way(*state, donor); }});
+                           .on_other_run = [&](Address donor) { give_way(*state, donor); },
+                           .book = &state->host().histories});
   FARFENCE_TRY(caller);
   return serve(options, *state, **cache, **caller, stop->get(), on_ready);
 }
