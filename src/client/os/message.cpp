@@ -6,6 +6,8 @@
 
 #include <optional>
 
+#include "client/os/fatal_calls.h"
+
 namespace farfence::client {
 
 // Its device, number and time of birth, since a new file may get the number of a deleted one.
@@ -40,6 +42,8 @@ bool standard_error_survives_exec() { return sys(SYS_fcntl, STDERR_FILENO, F_GET
   if (standard_error_survives_exec()) farfence_standard_error_1.file = identity_of(STDERR_FILENO);
 }
 
+bool would_speaking_kill() { return is_any_fatal({SYS_statx, SYS_poll, SYS_rt_sigpending, SYS_write}); }
+
 bool write_line(int descriptor, Words words, int milliseconds) {
   pollfd error{.fd = descriptor, .events = POLLOUT};
   if (sys(SYS_poll, &error, 1, milliseconds) != 1 || error.revents != POLLOUT) return false;
@@ -63,7 +67,9 @@ bool write_line(int descriptor, Words words, int milliseconds) {
 
 }  // namespace
 
-bool complain(Words words, int milliseconds) { return complain_through(STDERR_FILENO, words, milliseconds); }
+bool complain(Words words, int milliseconds) {
+  return !would_speaking_kill() && complain_through(STDERR_FILENO, words, milliseconds);
+}
 
 bool complain_through(int descriptor, Words words, int milliseconds) {
   const std::optional<FileIdentity>& given = farfence_standard_error_1.file;
@@ -71,6 +77,7 @@ bool complain_through(int descriptor, Words words, int milliseconds) {
 }
 
 void complain_for_new_program(Words words) {
+  if (would_speaking_kill() || fatal_calls[SYS_fcntl]) return;
   if (standard_error_survives_exec()) write_line(STDERR_FILENO, words, kMessagePatienceMilliseconds);
 }
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "client/os/fatal_calls.h"
 #include "client/traps/spare_stacks.h"
 
 namespace farfence::client {
@@ -21,12 +22,14 @@ constexpr timespec kUnansweredNap{.tv_sec = 0, .tv_nsec = 100'000};
 [[gnu::tls_model("initial-exec")]] constinit thread_local bool stack_is_replaced = false;
 [[gnu::tls_model("initial-exec")]] constinit thread_local std::atomic<bool> was_nudged = false;
 
+bool are_nudges_fatal() { return is_any_fatal({SYS_rt_sigreturn, SYS_sigaltstack}); }
+
 // A child of vfork only borrows its thread's variables.
 bool is_to_spin(const Attachment& attachment) {
   const channel::RunSpec& spec = attachment.invitation.hello.spec;
   const bool spins =
       spec.wait == channel::Wait::by_class ? spec.is_latency_class() : spec.wait == channel::Wait::spin;
-  return spins && attachment.is_own_process();
+  return spins && !are_nudges_fatal() && attachment.is_own_process();
 }
 
 bool is_own(const stack_t& stack) { return own_stack != nullptr && stack.ss_sp == own_stack; }
@@ -94,11 +97,16 @@ void offer_thread_for_nudges(const Attachment& attachment) {
 void withdraw_thread_from_nudges(const Attachment& attachment) {
   if (!has_own_stack()) return;
   give_up_slot(attachment);
+  if (fatal_calls[SYS_sigaltstack]) return;
   // Disabling fails if the thread is on that stack now. Whoever has replaced it by an inline call may have
   // freed it.
   constexpr stack_t kNone{.ss_flags = SS_DISABLE};
   if (is_own(present_stack()) ? sys(SYS_sigaltstack, &kNone, nullptr) == 0 : stack_is_replaced)
     sys(SYS_munmap, std::exchange(own_stack, nullptr), kSignalStackBytes);
+}
+
+void end_nudges_if_fatal(const Attachment& attachment) {
+  if (are_nudges_fatal() && has_own_stack() && give_up_slot(attachment)) fault_until_not_nudged();
 }
 
 long exchange_signal_stack(const Attachment& attachment, const stack_t* wanted, stack_t* previous) {

@@ -12,6 +12,8 @@ namespace farfence::client {
 void offer_thread_for_nudges(const Attachment& attachment);
 // As the thread ends.
 void withdraw_thread_from_nudges(const Attachment& attachment);
+// Before the thread installs a seccomp filter, once its fatal calls have been noted.
+void end_nudges_if_fatal(const Attachment& attachment);
 // sigaltstack. It shows the program no stack in place of ours, which a runtime might otherwise free.
 long exchange_signal_stack(const Attachment& attachment, const stack_t* wanted, stack_t* previous);
 

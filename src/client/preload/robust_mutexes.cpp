@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "client/evictor/staying_pages.h"
+#include "client/os/fatal_calls.h"
 
 namespace farfence::client {
 namespace {
@@ -142,7 +143,22 @@ void walk(const Head& head, Link first, Link end, Visit visit) {
   }
 }
 
+// A thread that libc did not make may have none to read through.
+uintptr_t own_thread_pointer() {
+  uintptr_t pointer = 0;
+  if (fatal_calls[SYS_arch_prctl]) {
+    asm volatile("mov %%fs:0, %0" : "=r"(pointer));  // The compiler may move its own read out of the branch.
+  } else {
+    sys(SYS_arch_prctl, ARCH_GET_FS, &pointer);
+  }
+  return pointer;
+}
+
 Head* registered_head() {
+  if (fatal_calls[SYS_get_robust_list]) {
+    LibcThread& thread = LibcThread::of(own_thread_pointer());
+    return is_readable(&thread) && thread.id == sys(SYS_gettid) ? &thread.head : nullptr;
+  }
   Head* head = nullptr;
   size_t bytes = 0;
   sys(SYS_get_robust_list, 0, &head, &bytes);
@@ -151,11 +167,9 @@ Head* registered_head() {
 
 bool can_walk(const Head* head) { return is_readable(head) && is_readable(&head->pending); }
 
-// A thread that libc did not make may have no thread pointer to read through.
 bool is_libcs(const Head* head) {
-  uintptr_t thread_pointer = 0;
-  sys(SYS_arch_prctl, ARCH_GET_FS, &thread_pointer);
-  return reinterpret_cast<uintptr_t>(head) + offsetof(Head, pending) == thread_pointer + kPendingMutexOffset;
+  return reinterpret_cast<uintptr_t>(head) + offsetof(Head, pending) ==
+         own_thread_pointer() + kPendingMutexOffset;
 }
 
 void on_pages_of(const Arena& arena, const Head* head, AddressVisitor change) {
@@ -245,7 +259,7 @@ void give_up_robust_mutexes(const Arena& arena) {
   const auto self = static_cast<uint32_t>(sys(SYS_gettid));
   if (is_libcs(head)) {
     give_up_libcs_mutexes(*head, arena, self);
-    sys(SYS_set_robust_list, nullptr, sizeof *head);
+    if (!fatal_calls[SYS_set_robust_list]) sys(SYS_set_robust_list, nullptr, sizeof *head);
     return;
   }
   if (can_walk(head)) {

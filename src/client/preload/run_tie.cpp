@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "channel/tie.h"
+#include "client/os/fatal_calls.h"
 
 namespace farfence::client {
 namespace {
@@ -18,6 +19,7 @@ constinit long mapping = -1;
 
 // Negative on failure.
 long lock_tie(const Invitation& invitation) {
+  if (fatal_calls[SYS_fcntl]) return -EPERM;
   const BoundedText<sizeof(sockaddr_un) + 32> path({invitation.socket.sun_path, channel::kTiesSuffix, "/",
                                                     channel::name_of_tie(invitation.hello.token).data()});
   const long tie = sys(SYS_openat, AT_FDCWD, path.c_str(), O_RDONLY | O_CLOEXEC);

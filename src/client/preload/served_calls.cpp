@@ -240,8 +240,10 @@ std::optional<long> handle_system_call(Attachment& attachment, SystemCall& call)
       [[fallthrough]];
     case SYS_prctl:
       if (static_cast<int>(arguments[0]) ==
-          (call.number == SYS_prctl ? PR_SET_SECCOMP : SECCOMP_SET_MODE_FILTER))
+          (call.number == SYS_prctl ? PR_SET_SECCOMP : SECCOMP_SET_MODE_FILTER)) {
         prepare_for_programs_filter(reinterpret_cast<const sock_fprog*>(arguments[2]));
+        if (attached) end_nudges_if_fatal(attachment);
+      }
       return std::nullopt;
     case SYS_landlock_restrict_self:
       have_evictor_follow_landlock();

@@ -3,19 +3,22 @@
 #include <linux/audit.h>
 #include <linux/seccomp.h>
 
-#include "client/os/kernel.h"
+#include <optional>
+
+#include "client/os/fatal_calls.h"
 
 namespace farfence::client {
+namespace {
 
 // It follows the filter for as long as that looks only at the call's number and architecture.
-bool always_allows(const sock_fprog* filter, int number) {
-  if (!is_readable_whole(filter)) return false;
+std::optional<uint32_t> action_for(const sock_fprog* filter, int number) {
+  if (!is_readable_whole(filter)) return std::nullopt;
   uint32_t word = 0;
   for (size_t next = 0; next < filter->len && is_readable(&filter->filter[next]);) {
     const auto [code, if_true, if_false, value] = filter->filter[next++];
     switch (code) {
       case BPF_LD | BPF_W | BPF_ABS:
-        if (value != offsetof(seccomp_data, nr) && value != offsetof(seccomp_data, arch)) return false;
+        if (value != offsetof(seccomp_data, nr) && value != offsetof(seccomp_data, arch)) return std::nullopt;
         word = value == offsetof(seccomp_data, nr) ? static_cast<uint32_t>(number) : AUDIT_ARCH_X86_64;
         break;
       case BPF_ALU | BPF_AND | BPF_K:
@@ -37,10 +40,24 @@ bool always_allows(const sock_fprog* filter, int number) {
         next += (word & value) != 0 ? if_true : if_false;
         break;
       default:
-        return code == (BPF_RET | BPF_K) && value == SECCOMP_RET_ALLOW;
+        return code == (BPF_RET | BPF_K) ? std::optional(value & SECCOMP_RET_ACTION_FULL) : std::nullopt;
     }
   }
-  return false;
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool always_allows(const sock_fprog* filter, int number) {
+  return action_for(filter, number) == SECCOMP_RET_ALLOW;
+}
+
+void note_fatal_calls(const sock_fprog* filter) {
+  for (const int number : kDispensableCalls) {
+    const std::optional<uint32_t> action = action_for(filter, number);
+    if (action == SECCOMP_RET_KILL_PROCESS || action == SECCOMP_RET_KILL_THREAD || action == SECCOMP_RET_TRAP)
+      fatal_calls[number] = true;
+  }
 }
 
 }  // namespace farfence::client

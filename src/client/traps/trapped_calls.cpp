@@ -214,6 +214,7 @@ void serve_trapped_calls(const Attachment& attachment, CallHandler handler) {
 }
 
 void prepare_for_programs_filter(const sock_fprog* filter) {
+  note_fatal_calls(filter);
   if (filter == nullptr || always_allows(filter, SYS_rt_sigaction)) return;
   stop_admitting_discarded_signals();
   if (left_unblocked != 0) renew_own_mask();

@@ -13,7 +13,7 @@ namespace farfence::client {
 // Once, on the first thread.
 void serve_trapped_calls(const Attachment& attachment, CallHandler handler);
 
-// Before the program installs a seccomp filter, which may kill for rt_sigaction.
+// Before the program installs a seccomp filter, which may kill for this library's calls.
 void prepare_for_programs_filter(const sock_fprog* filter);
 
 // While it lives, the signal is blocked or ignored if the program thinks so, for a new program to inherit.

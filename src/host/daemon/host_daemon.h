@@ -24,8 +24,8 @@ struct HostOptions {
   std::filesystem::path state_dir;     // On tmpfs: survives the daemon, but not a reboot.
   CacheOptions cache;                  // At the start.
   Reviser revise;
-  std::function<void()> drop_outdated_changes = [] {
-  };                                  // Of `set-host`. Only the daemon that has the lock may.
+  // Those of `set-host`. Only the daemon that has the lock may.
+  std::function<void()> drop_outdated_changes = [] {};
   uint64_t link_bits_per_second = 0;  // A ceiling on the rate that is found, or none.
   net::LinkInjection injection;
   channel::Commit commit = channel::Commit::map;

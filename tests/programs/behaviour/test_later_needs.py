@@ -34,14 +34,9 @@ def test_if_they_are_used_up_already_the_start_fails_with_that_cause(cluster):
     assert result.returncode != 0 and "fs.aio-max-nr" in result.stderr
 
 
-def killed(**how):
-    return pytest.mark.known_bug("manuals-filter-kills", shows="gave -31", **how)
+SERVICE = {"reserve": "8M", "limit": "8M"}
 
 
-@pytest.mark.parametrize("step, terms", [
-    pytest.param("thread", {}, marks=killed()),
-    pytest.param("refusal", {}, marks=killed()),
-    pytest.param("misses", {"reserve": "8M", "limit": "8M"}, marks=killed(depends_on_timing=True)),
-])
+@pytest.mark.parametrize("step, terms", [("thread", {}), ("thread", SERVICE), ("refusal", {}), ("misses", SERVICE)])
 def test_a_filter_that_allows_what_the_manual_asks(cluster, step, terms):
     execute(["prlimit", "--core=0", *cluster.prefix(**terms), BUILD / "tests/programs/least_filter", step])

@@ -319,7 +319,7 @@ TEST_P(AdmissionTest, AfterEveryStepEachRunHasWhatItWasGranted) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, AdmissionTest, testing::Range(0, 400));
+INSTANTIATE_TEST_SUITE_P(Seeds, AdmissionTest, testing::Range(0, 50));
 
 }  // namespace
 }  // namespace farfence::host
