@@ -34,6 +34,7 @@ constexpr int kAttemptsWithOneDaemon = 4;
 // Between fork_through_libc and the system call that libc makes for it.
 enum class Attempt : uint8_t { must_wait, may_give_up, gave_up };
 [[gnu::tls_model("initial-exec")]] constinit thread_local Attempt attempt = Attempt::must_wait;
+[[gnu::tls_model("initial-exec")]] constinit thread_local uint64_t callers_unblocked = 0;
 
 constinit std::atomic<bool> has_own_supervisor = false;
 
@@ -251,6 +252,12 @@ bool await_repairs(Attachment& attachment) {
   }
 }
 
+// From 2.41 glibc blocks every signal around its clone, even those of its own, and then puts the mask back.
+void undo_libcs_block_of_requests_to_end() {
+  if ((change_signal_mask(SIG_BLOCK, 0) & signal_bit(__SIGRTMIN)) != 0)
+    change_signal_mask(SIG_UNBLOCK, unhandled_requests_to_end() & callers_unblocked);
+}
+
 }  // namespace
 
 std::optional<Message> why_socket_is_hidden(const char* socket) {
@@ -267,7 +274,9 @@ int fork_through_libc(Attachment& attachment, int (*libcs_fork)()) {
   const Attempt outer = attempt;  // A signal's handler may fork too.
   for (int repeats = 0; await_repairs(attachment); ++repeats) {
     attempt = repeats < kMostRepeats ? Attempt::may_give_up : Attempt::must_wait;
+    callers_unblocked = ~change_signal_mask(SIG_BLOCK, 0);
     const int result = libcs_fork();
+    callers_unblocked = 0;
     if (std::exchange(attempt, outer) != Attempt::gave_up || result >= 0) return result;
     errno = programs_errno;
   }
@@ -287,6 +296,7 @@ std::optional<long> handle_fork(Attachment& attachment, SystemCall& call) {
   if ((arguments[0] & (CLONE_VFORK | CLONE_PARENT | CLONE_SETTLS)) != 0) return -EINVAL;
   // Other callers may have no thread-locals.
   const bool is_libcs = arguments[0] == (CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID | SIGCHLD);
+  if (is_libcs && current_attachment() != nullptr) undo_libcs_block_of_requests_to_end();
   const bool may_give_up = is_libcs && std::exchange(attempt, Attempt::must_wait) == Attempt::may_give_up;
   if (!may_give_up && !await_repairs(attachment)) return -ENOMEM;
   const auto begin = may_give_up ? channel::Call::fork_try : channel::Call::fork_begin;
