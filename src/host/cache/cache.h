@@ -10,6 +10,7 @@
 
 #include "base/result.h"
 #include "channel/attach.h"
+#include "host/cache/control/processor_use.h"
 #include "host/cache/frame_account.h"
 #include "host/cache/member_record.h"
 #include "host/cache/page_policy.h"
@@ -32,7 +33,7 @@ struct CacheOptions {
   bool fence = true;  // Without it, all partitions share one first-in-first-out queue.
   std::vector<StandingReservation> standing;
   bool damping = true;  // Without it, quotas follow each epoch's curves at once. For comparison.
-  std::function<Duration(int pid)> processor_time = [](int) { return Duration(); };
+  ProcessorClock processor_time = [](int, int) { return Duration(); };
 };
 
 // Whoever opens a run.
@@ -49,9 +50,9 @@ struct Shortfall {
   uint64_t granted_bytes = 0;
 };
 
-// A service is short of its quota, while a run that is stopped, or whose pages cannot leave, keeps too much.
+// A run is short of its quota, while another that is stopped, or whose pages cannot leave, keeps too much.
 struct Holdup {
-  std::string service;
+  std::string waiter;
   std::string holder;
   uint64_t bytes = 0;
 };
@@ -86,11 +87,15 @@ class CacheRun {
     uint64_t held = 0;
     uint64_t inherited = 0;  // Of those held: about as many as its children still share with a parent.
     uint64_t allowance = 0;
-    uint64_t valued = 0;    // The pages that may be used again.
-    uint64_t pins = 0;      // Others, which it has lately found unable to leave.
-    uint64_t reserved = 0;  // With eviction's slack.
-    uint64_t promised = 0;  // Its reservation, with what it has asked for or is owed.
-    uint64_t headroom = 0;  // As stated, like the limit.
+    uint64_t valued = 0;           // The pages that may be used again.
+    uint64_t pins = 0;             // Others, which it has lately found unable to leave.
+    uint64_t proven = 0;           // For a job: what it may have at a service's cost.
+    uint64_t free_to_copy = 0;     // By parents, unseen.
+    uint64_t outboxes = 0;         // The slots that have been used, and so take memory.
+    uint64_t reserved = 0;         // With eviction's slack.
+    uint64_t promised = 0;         // Its reservation, with what it has asked for or is owed.
+    uint64_t headroom = 0;         // As stated, like the limit.
+    uint64_t headroom_wanted = 0;  // Of that, by its children and pins now.
     uint64_t limit = kUnlimited;
     uint64_t processes = 0;
     bool scanning = false;  // Its largest process is.
@@ -143,17 +148,22 @@ class Cache {
   // own.
   virtual void set_standing(const std::string& name, uint64_t bytes) = 0;
   [[nodiscard]] virtual uint64_t bytes() = 0;
+  // Before any process joins. `watcher` is called whenever one has brought in a few MiB more, on the fault
+  // path.
+  virtual void report_growth_to(std::function<void(int pid)> watcher) = 0;
   // Every process has been taken over, so the frames that are free now are nobody's.
   virtual void finish_restoring() = 0;
   [[nodiscard]] virtual std::vector<Shortfall> shortfalls() = 0;
-  // If a service is short of its quota, what stopped batch runs fail to give up becomes their debt. As with
+  // If a run is short of its quota, what stopped ones fail to give up becomes their debt. As with
   // `displace_neighbours`, the host must have the memory. `spare` is asked only then.
-  virtual void displace_stopped_jobs(const std::function<uint64_t()>& spare) = 0;
-  // Those that its last call left. Services are never displaced for this.
+  virtual void displace_stopped_runs(const std::function<uint64_t()>& spare) = 0;
+  // Those that its last call left.
   [[nodiscard]] virtual std::vector<Holdup> holdups() = 0;
   // As CacheRun::explain, for the last such run that ended. Null if none is remembered.
   [[nodiscard]] virtual nlohmann::json explain_ended(
       const std::function<bool(std::string_view name)>& is_wanted) = 0;
+  // For tests: whether each running sum of the ledger equals a recount.
+  [[nodiscard]] virtual bool books_balance() = 0;
   // Runs the controller, and returns when to call again.
   virtual Instant tick(Instant now) = 0;
   // No quota changes during `read`. Faults may wait for it, so it must take no lock.

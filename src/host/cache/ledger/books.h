@@ -57,13 +57,14 @@ struct Notice {
   std::atomic<uint64_t> target;
   std::atomic<uint64_t> reserved;
   std::atomic<uint64_t> loose_copies;
+  std::atomic<uint64_t> most_leaving;
   std::atomic<uint64_t> held;       // As it last reported.
   std::atomic<uint64_t> mapped;     // Likewise.
   std::atomic<uint64_t> stuck;      // Likewise.
   std::atomic<uint64_t> in_outbox;  // Likewise.
   std::atomic<bool> refused;        // It asked beyond its target since the last tick.
   std::atomic<bool> waiting;        // It asked within its target, and the pool was empty.
-  std::atomic<bool> gathering;      // Some reservation, or pinned pages, wait for frames.
+  std::atomic<bool> gathering;      // Some reservation, pinned pages or its full cgroup wait for frames.
 };
 
 struct RunEntry;
@@ -89,8 +90,10 @@ struct Member {
   uint64_t debt = 0;
   std::optional<Instant> grace_ends;  // Until then a new child's debt comes on top of its target.
   uint64_t changes_at_birth = 0;      // Its run's.
+  uint64_t free_to_copy = 0;          // After a fork: pages that its cgroups keep room for.
 
   bool scanning = false;
+  bool filling = false;
   uint64_t valued = 0;  // Resident pages that may be used again, as opposed to a scan's leavings.
   // A child of fork competes with its relatives only for about as many frames as it has faulted in itself,
   // since the rest are copies. That ends when it takes the place of one that leaves.
@@ -134,9 +137,12 @@ struct RunEntry {
   bool overdue = false;  // It is gathering, and has found no frames but those of services.
   std::string refusal;
 
-  uint64_t quota = 0;  // By the controller. What the run does not use of it goes to others.
+  uint64_t quota = 0;          // By the controller. What the run does not use of it goes to others.
+  bool is_taken_over = false;  // And the controller has yet to learn of its quota.
   uint64_t fair_share = 0;
   uint64_t allowance = 0;  // Of its members together.
+  // The working minimums that its share has no room for. Like local memory, they lie beside the cache.
+  uint64_t beside_cache = 0;
   uint64_t changes = 0;  // Pages that its parents had copied or brought in, by the time of their last forks.
   std::list<Member> members;
   Member* owner = nullptr;
@@ -165,7 +171,12 @@ struct RunEntry {
   // The allowance of the members that may use the escrow.
   [[nodiscard]] uint64_t covered() const { return owner != nullptr ? owner->allowance : allowance; }
   [[nodiscard]] uint64_t unused_escrow() const { return minus_or_zero(escrow, covered()); }
-  [[nodiscard]] uint64_t charge() const { return allowance + unused_escrow(); }
+  [[nodiscard]] uint64_t charge() const {
+    return std::max(minus_or_zero(allowance + unused_escrow(), beside_cache), escrow);
+  }
+  [[nodiscard]] uint64_t childrens_debt() const {
+    return sum_of(members, [](const Member& member) { return member.is_copy() ? member.debt : 0; });
+  }
   [[nodiscard]] bool is_relative(const Member& member) const {
     return owner != nullptr ? owner != &member : member.is_copy();
   }

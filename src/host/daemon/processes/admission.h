@@ -4,6 +4,7 @@
 
 #include "host/daemon/bell.h"
 #include "host/daemon/cache_change.h"
+#include "host/daemon/processes/memory_cgroups.h"
 #include "host/daemon/processes/runs.h"
 
 namespace farfence::host {
@@ -16,12 +17,17 @@ struct Refused {
 // Safe for any thread. Calls block while a reservation is gathered.
 class Admission {
  public:
+  // As MemoryCgroups::await_room.
+  using AwaitCgroups = std::function<Result<>(const MemoryCgroups::Tenant&)>;
+
   // `controller` is rung when the cache needs a tick.
-  Admission(Runs& runs, RunProcesses& processes, Reservations& room, Bell& controller,
-            uint64_t user_reserve_bytes)
+  Admission(
+      Runs& runs, RunProcesses& processes, Reservations& room, Bell& controller, uint64_t user_reserve_bytes,
+      AwaitCgroups await_cgroups = [](const MemoryCgroups::Tenant&) { return Result<>(); })
       : runs_(runs),
         processes_(processes),
         room_(room),
+        await_cgroups_(std::move(await_cgroups)),
         controller_(controller),
         user_reserve_bytes_(user_reserve_bytes) {}
 
@@ -65,7 +71,7 @@ class Admission {
   Verdict reserve_room(Run& run, const channel::RunSpec& spec);
   Result<> ask_for_room(Run& run, const channel::RunSpec& spec);
   void keep_recorded_room(Run& run);
-  Result<> await_reservation(const Run& run);
+  Result<> await_reservation(const Run& run, bool is_raised);
   // If the host and the run's cgroups have the memory for it.
   void displace_neighbours(const Run& run);
 
@@ -85,6 +91,7 @@ class Admission {
   Runs& runs_;
   RunProcesses& processes_;
   Reservations& room_;
+  const AwaitCgroups await_cgroups_;
   Bell& controller_;
   const uint64_t user_reserve_bytes_;
   std::mutex revising_;
