@@ -195,6 +195,7 @@ void Promises::after_daemon_step(const Service& service) {
 // A fork's clones are in no process's map yet, but count in the fleet's sums.
 void Promises::check_sums(const Daemon& daemon) const {
   if (daemon.is_doomed() || stage_.schedule.any_preempted()) return;
+  require(daemon.cache().books_balance(), "books: the frames of {} differ from a recount", daemon.host.name);
   host::ExtentSums sums;
   bool has_clones = false;
   for (const Service& service : daemon.services()) {

@@ -21,6 +21,7 @@ constexpr Duration kByteAt20Mbit = 400ns;
 struct FakeDonor {
   uint32_t capacity = 48;
   uint32_t committed = 0;  // By other hosts.
+  uint64_t stores_lost = 0;
   uint64_t rescued_ticket = 0;
   wire::CopyId stray = 0;  // Its name for that copy, if not a rescue's.
   wire::CopyId taken_name = 0;
@@ -67,12 +68,12 @@ class FleetTest : public testing::Test, Sender {
     reply.put(wire::Header{.kind = request.kind,
                            .count = request.kind == wire::Kind::list ? rescues : request.count,
                            .id = request.id,
-                           .stamp = 1});
+                           .stamp = 1 + (donor.stores_lost << 40)});
     if (request.kind == wire::Kind::heartbeat) {
       const Name name = Name::from(std::to_string(to.port));
       reply.put(wire::DonorInfo{.name = name,
                                 .failure_domain = name,
-                                .identity = to.port + 1,
+                                .identity = to.port + 1 + (donor.stores_lost << 8),
                                 .capacity_extents = donor.capacity,
                                 .configured_extents = 48,
                                 .lists_more = donor.lists_more ? 1U : 0U,
@@ -321,6 +322,15 @@ TEST_F(FleetTest, ADonorThatReturnsEmptyKeepsItsRoomForAnotherHostsRepair) {
   EXPECT_EQ(verdict_within(too_much, 5s), channel::Refusal::capacity);
   Commitment the_rest = commit(4);
   EXPECT_EQ(verdict_within(the_rest, 5s), channel::Refusal::none);
+}
+
+TEST_F(FleetTest, ADonorThatKeepsComingBackEmptyIsAvoided) {
+  fleet_.count_single(+1);
+  for (int lives = 0; lives < 6; ++lives) {
+    ++donors_[0].stores_lost;
+    run_for(7s);
+  }
+  EXPECT_EQ(std::ranges::count(fleet_.view(), Ailment::restarting, &DonorView::ailment), 1);
 }
 
 TEST_F(FleetTest, RestartsThatOverlapRefuseNoAllocation) {

@@ -57,6 +57,7 @@ class Daemon {
   Workers workers{*this};
 
   [[nodiscard]] const std::list<Service>& services() const { return services_; }
+  [[nodiscard]] host::Cache& cache() const { return *cache_; }
 
  private:
   Run* open_run(const std::shared_ptr<channel::RunSpec>& spec);
