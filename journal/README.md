@@ -115,6 +115,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [rebalancing](rebalancing.md) | Hosts place and move copies without agreeing |
 | [named-losses](named-losses.md) | A damaged page or a forgotten host puts only its own copies in doubt |
 | [restarts-by-labels](restarts-by-labels.md) | A restarted donor's copies count again by their labels |
+| [making-room](making-room.md) | A copy that finds no place asks for room, and every host makes it |
 | [repair-pace](repair-pace.md) | Repair's pace, and services' tail as a donor dies |
 | [members](members.md) | Nodes keep the fleet's members on disk, and commands merge their lists |
 | [reading-back](reading-back.md) | The host reads a copy that rests on another's word before it frees a third |
