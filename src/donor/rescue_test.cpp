@@ -189,12 +189,24 @@ TEST_F(RescueTest, HostsAreAskedForTheRoomThatARescueLacks) {
 
 TEST_F(RescueTest, ADrainingDonorTakesOneOnlyIfNoOtherCan) {
   hold(0, {9});
+  fill_up(1, 39);
   nodes[1]->store->set_draining(true);
   run_for(20s);
   ASSERT_EQ(rescues().at(0).first, 2);
   nodes[2]->dead = true;
   run_for(20s);
   EXPECT_EQ(read(1, rescues().at(0).second, 0).version, 9);
+}
+
+TEST_F(RescueTest, ADonorThatADrainHasEmptiedTakesNothingMore) {
+  hold(0, {9});
+  nodes[1]->store->set_draining(true);
+  nodes[2]->dead = true;
+  const wire::Grant last_resort{
+      .ticket = kExtent, .ceiling_millionths = wire::kFullCeiling, .knows_of_drain = 1, .despite_drain = 1};
+  ask(1, Kind::grant, 1, last_resort, wire::GrantItem{.copy = 1});
+  run_for(30s);
+  EXPECT_EQ(nodes[1]->store->committed_extents(), 0);
 }
 
 TEST_F(RescueTest, EmptyPlacesAreFilledWithoutARescue) {

@@ -43,7 +43,7 @@ wire::Surveyed Taker::describe(const wire::Absentee& host, Instant now) const {
           .room_extents = store_.draining() ? 0 : room,
           .host = progress_.state_of(host.id, now),
           .pages_pulled = syncer_.pages_pulled(),
-          .room_despite_drain = store_.draining() ? room : 0};
+          .room_despite_drain = store_.draining() && store_.committed_extents() != 0 ? room : 0};
 }
 
 bool Taker::add_rescue(const wire::Absentee& host, const wire::Offer& offer) {

@@ -177,6 +177,8 @@ Status Store::grant_one(const CallerId& owner, uint64_t ticket, const wire::Gran
       if (original == nullptr || item.copy <= original->parted_after) return Status::no_such_copy;
       if (original->body != body) continue;
     }
+    // Once a drain has emptied it, it may be switched off at any moment.
+    if (draining() && catalog_.room_taken() == 0) return Status::no_room;
     const bool read_only = body && item.sharing == wire::Sharing::share;
     if (!read_only && catalog_.room_taken() >= limit) return Status::no_room;
     if (read_only) catalog_.set_body(original_key, body, read_only);

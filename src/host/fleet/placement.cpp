@@ -70,7 +70,7 @@ tl::expected<DonorIndex, channel::Refusal> place(const FleetView& fleet, const P
   bool reachable = false;
   for (size_t index = 0; index < fleet.size(); ++index) {
     const DonorView& donor = fleet[index];
-    if (!donor.up() || (donor.draining && !request.despite_drain)) continue;
+    if (!donor.up() || (donor.draining && (!request.despite_drain || donor.committed_extents == 0))) continue;
     if (std::ranges::count(request.other_domains, donor.domain) != 0) continue;
     if (std::ranges::count(request.holders, index) != 0) continue;
     if (!request.only.empty() && std::ranges::count(request.only, index) == 0) continue;

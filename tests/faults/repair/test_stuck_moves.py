@@ -107,6 +107,7 @@ def test_a_draining_donor_takes_the_copies_that_have_nowhere_else_to_go(make_rig
     rig = make_rig(donors=3, donor_mib=256)
     job = Actor(rig, "job", "fill 64", "read", limit="4M")
     slow_down_donors(rig, "200Mbit")
+    rig.cut(["donor1"], ["donor0", "donor2"], percent=20)  # So that the drain does not end first.
     rig.cli("drain", "donor0", "--no-wait")
     lose(rig, "donor1")
     assert_repaired(rig)

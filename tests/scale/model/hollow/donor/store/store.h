@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "donor/store/layout.h"
 #include "donor/store/owner.h"
 
 namespace farfence::donor {
