@@ -2,7 +2,7 @@
 
 **Found by** a model, while it made [third copies give way](third-copies-take-the-room-of-second.md).
 
-**How it shows.** A rack fails while one host's daemon is down. Another host fills the last room with third copies, and then its daemon goes down too. When the first returns, some of its pages keep one copy until the second is back.
+**How it shows.** One of five well-filled donors dies, and is repaired. Another then dies while the daemon of a host with three copies is down. Two copies of everything would fit, but some pages of a second host keep one, and writes to them wait, until that daemon is back.
 
 **Cause.** A copy is freed only once two others are proved whole. That takes the pages' versions and their key, which only the host has.
 

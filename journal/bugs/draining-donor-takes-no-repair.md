@@ -8,6 +8,6 @@
 
 **Fix.** A host or a rescuer that finds no other place for a second copy puts it on a draining donor, and says so in its request. The copy leaves again as soon as another donor can take it.
 
-**Cost.** A donor that has been drained can hold copies again until it is stopped. They are copies that would otherwise not exist.
+**Cost.** The drain then waits for another donor. One that has ended [takes nothing](drained-donors-take-the-only-copies.md), until it is cancelled.
 
 **Tests.** `test_a_draining_donor_takes_the_copies_that_have_nowhere_else_to_go` in `tests/faults/repair/test_stuck_moves.py`, and `ADrainingDonorTakesOneOnlyIfNoOtherCan` in `src/donor/rescue_test.cpp`.
