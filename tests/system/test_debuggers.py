@@ -9,7 +9,9 @@ def gdb(*commands):
 
 
 def test_a_breakpoint_may_lie_in_code_that_farfences_thread_runs(cluster):
-    debugger = gdb("handle SIGSYS nostop noprint pass", "set breakpoint pending on", "break memcpy if $rsp == 0", "run")
+    """It is set after the launcher's exec. With glibc 2.41, gdb aborts over that breakpoint in the launcher."""
+    debugger = gdb("handle SIGSYS nostop noprint pass", "set breakpoint pending on", "tcatch exec", "run",
+                   "break memcpy if $rsp == 0", "continue")
     assert "exited normally" in execute([*debugger, "--args", *cluster.prefix(attach="at-once"), "true"]).stdout
 
 

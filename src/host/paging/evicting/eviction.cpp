@@ -110,11 +110,15 @@ void Eviction::settle(channel::Order& order, OrderBooks& books, Instant now) {
   for (const Page page : made_clean) show_if_reserved(page);
 }
 
-bool Eviction::awaits_process() const {
+bool Eviction::awaits_order() const {
   for (size_t index = 0; index < orders_.size(); ++index) {
     if (orders_[index].busy && context_.channel.orders[index].done != orders_[index].issued) return true;
   }
-  return context_.channel.drops.turn == channel::Drops::Turn::process;
+  return false;
+}
+
+bool Eviction::awaits_process() const {
+  return awaits_order() || context_.channel.drops.turn == channel::Drops::Turn::process;
 }
 
 // A fault on a page waits until its order has been carried out, so only two queue for the evictors. By the

@@ -49,12 +49,16 @@ class Eviction {
   [[nodiscard]] bool finds_only_pins() const { return in_vain_; }
   // No page can leave until the process has finished an order, or its own turn.
   [[nodiscard]] bool awaits_process() const;
+  // As when it is being stopped or frozen, and its evictor has stopped first.
+  [[nodiscard]] bool stands_still(Instant now) const { return now - last_order_ > 1s && awaits_order(); }
   // For a fault that has found it stuck, and the overdraft spent. Only a page that is no longer pinned can
   // help.
   void hasten_retry(Instant now);
   [[nodiscard]] bool short_of_replicas() const { return !unwritable_.empty() || outbox_.short_of_replicas(); }
 
  private:
+  [[nodiscard]] bool awaits_order() const;
+
   struct Victim {
     Page page = 0;
     bool dirty = false;

@@ -372,12 +372,14 @@ bool Faults::find_frame(bool write, Instant now) {
   // A read does not wait for write-backs that are getting no answer, or for a process that stands still: the
   // reader may be the tracer that it waits for.
   const bool unanswered = outbox_.stalled(now) || (starved_long && eviction_.awaits_process());
-  const bool stuck = eviction_.is_stuck(now) || (!write && unanswered);
+  // Nor does a write for long: a thread inside `read` can stop only once that has returned.
+  const bool stopping = eviction_.stands_still(now);
+  const bool stuck = eviction_.is_stuck(now) || (!write && unanswered) || stopping;
   const bool behind_pins = eviction_.finds_only_pins() && starved_since_ < now - kPatienceWithPins;
   const bool for_good = !eviction_.short_of_replicas() && context_.table.count(PageState::outbox) == 0 &&
                         context_.table.stuck() != 0;
   // Only what waiting does not cure may overfill the cache. Until then, a service may have the free frames.
-  const bool incurable = for_good || starved_long;
+  const bool incurable = for_good || starved_long || stopping;
   if (!frozen && (stuck || behind_pins) && (incurable || context_.run.latency_class) &&
       !(write && eviction_.short_of_replicas())) {
     const Overdraft reach = incurable ? Overdraft::beyond_cache : Overdraft::within_cache;
