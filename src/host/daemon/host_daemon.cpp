@@ -149,9 +149,11 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
     batch_upkeep.set_marks_work(work);
   });
   Processes processes(state, runs, fleet, link, **threads);
-  Admission admission(runs, processes, fleet.reservations, controller_bell, options.user_reserve_limit_bytes);
   Bell cgroups_bell;
   MemoryCgroups cgroups([&] { cgroups_bell.ring(); });
+  cache.report_growth_to([&](int pid) { cgroups.note_growth(pid); });
+  Admission admission(runs, processes, fleet.reservations, controller_bell, options.user_reserve_limit_bytes,
+                      std::bind_front(&MemoryCgroups::await_room, &cgroups));
   fleet.set_own_address(address);
   const auto watcher =
       keep_ticking("fleet", fleet_bell, (*port)->fd(), [&, announced = uint64_t{0}]() mutable {
@@ -169,7 +171,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
       });
   const auto controller = keep_ticking("controller", controller_bell, -1, [&] {
     runs.tend();
-    cache.displace_stopped_jobs(spare_host_frames);
+    cache.displace_stopped_runs(spare_host_frames);
     const VitalStep step;
     return cache.tick(clock_now());
   });
@@ -198,7 +200,6 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                       Commands(options, public_key_of(state.identity_key()), fleet, members, cache, runs,
                                admission, processes, caller, waits, stalls)));
   fleet.finish_restoring();
-  const auto key_follower = options.cluster_keys.follow();
   const auto resolver =
       net::keep_resolving(options.seed_names, [&](Address seed) { fleet.discovery.add_seed(seed); });
   Bell wait_bell;
@@ -217,9 +218,9 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   runs.finish_restoring();
   runs.update_records();
 
+  on_ready(address);
   spdlog::info("host listens on {} with {} of cache; took over {} processes", address,
                format_size(options.cache.bytes), processes.list().size());
-  on_ready(address);
   processes.tend([&] {
     for (const std::string& remark : admission.restore_own_terms()) spdlog::warn("{}", remark);
     signalfd_siginfo signal{};
@@ -244,7 +245,10 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
   const absl::Cleanup before_the_last_word = [] { await_log(); };
   claim_resources();
   CacheOptions cache_options = options.cache;
-  cache_options.processor_time = [](int pid) { return processor_time_of(pid).value_or(Duration()); };
+  cache_options.processor_time = [](int pid, int left_out) {
+    return (left_out == 0 ? processor_time_of(pid) : processor_time_without(pid, left_out))
+        .value_or(Duration());
+  };
   const auto cache = Cache::create(cache_options);
   FARFENCE_TRY(cache);
   const auto state =
@@ -259,7 +263,8 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
                            .bind_ip = options.listen.ip,
                            .link = net::make_link(options.injection),
                            .gauge = std::make_shared<net::LinkGauge>(options.link_bits_per_second),
-                           .on_other_run = [&](Address donor) { give_way(*state, donor); }});
+                           .on_other_run = [&](Address donor) { give_way(*state, donor); },
+                           .book = &state->host().histories});
   FARFENCE_TRY(caller);
   return serve(options, *state, **cache, **caller, stop->get(), on_ready);
 }
