@@ -178,13 +178,23 @@ void attach_patiently(Attachment& attachment) {
   }
 }
 
+// With its name. If there is none, the name alone.
+std::string_view find_variable(char** environment, std::string_view name) {
+  while (*environment != nullptr && !std::string_view(*environment).starts_with(name)) ++environment;
+  return *environment != nullptr ? *environment : name;
+}
+
 // Giving memory back costs a call to the daemon, and touching it again a fault, so glibc starts at the
-// thresholds that it would otherwise grow to.
-void tune_malloc() {
-  auto* const set_option = libcs_own<decltype(mallopt)>("mallopt");
-  set_option(M_MMAP_THRESHOLD, 32 << 20);
-  set_option(M_TRIM_THRESHOLD, 64 << 20);
-  set_option(M_TOP_PAD, kTopPadBytes);
+// thresholds that it would otherwise grow to. What the user has set stays.
+void tune_malloc(char** environment) {
+  const auto set_default = [&](int option, int value, std::string_view variable, std::string_view tunable) {
+    if (find_variable(environment, variable) == variable &&
+        find_variable(environment, "GLIBC_TUNABLES=").find(tunable) == std::string_view::npos)
+      libcs_own<decltype(mallopt)>("mallopt")(option, value);
+  };
+  set_default(M_MMAP_THRESHOLD, 32 << 20, "MALLOC_MMAP_THRESHOLD_=", "glibc.malloc.mmap_threshold=");
+  set_default(M_TRIM_THRESHOLD, 64 << 20, "MALLOC_TRIM_THRESHOLD_=", "glibc.malloc.trim_threshold=");
+  set_default(M_TOP_PAD, kTopPadBytes, "MALLOC_TOP_PAD_=", "glibc.malloc.top_pad=");
 }
 
 // Under ProcessState::attaching.
@@ -207,7 +217,6 @@ void start_heap(bool misses_functions) {
   is_small = true;
   if (runs_invitation.hello.spec.attaches_late == 0 || misses_functions || !may_start_small()) attach_now();
   libcs_own<int(uintptr_t)>("brk")(early_memory.bottom_of_break());  // libc remembers the break.
-  tune_malloc();
 }
 
 // A run that was given no terms has no name, and leaves them to each program.
@@ -265,12 +274,6 @@ MaybeFailure replace_functions(bool& missed_any) {
   return replace_identity_functions(attach_if_needed_for, missed_any);
 }
 
-// With its name. If there is none, the name alone.
-std::string_view find_variable(char** environment, std::string_view name) {
-  while (*environment != nullptr && !std::string_view(*environment).starts_with(name)) ++environment;
-  return *environment != nullptr ? *environment : name;
-}
-
 // Runs before libc's own initialisers (-z initfirst), so `environ` is not yet set.
 [[gnu::constructor]] void start(int /*argc*/, char** arguments, char** environment) {
   leave_legacy_layout(arguments, environment);
@@ -293,6 +296,7 @@ std::string_view find_variable(char** environment, std::string_view name) {
   farfence_process_7.attach_in_run = attach_when_asked;
   if (invitation->hello.spec.heap == channel::Heap::far) {
     start_heap(misses_functions);
+    tune_malloc(environment);
   } else {
     ensure_filter();
   }

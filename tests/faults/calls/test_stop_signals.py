@@ -1,7 +1,10 @@
-"""A stop signal takes effect, though the evictor stops before a thread that needs it."""
+"""All of a program's threads can be stopped, though the evictor stops before one that needs it."""
 
 import os
 import signal
+import sys
+
+import pytest
 
 from actors import Actor
 from fleets import holds_within
@@ -17,3 +20,25 @@ def test_a_program_stops_if_the_rest_of_its_read_fits_its_headroom(make_rig):
     assert holds_within(30, lambda: os.waitid(os.P_PID, job.pid, os.WSTOPPED | os.WNOHANG)), "it does not stop"
     os.kill(job.pid, signal.SIGCONT)
     wait_until(lambda: job.mib() < 16, what="it to give the overdraft back")
+
+
+# Ends with 2 if the kernel has no Landlock rules for all threads.
+LANDLOCKER = """
+import ctypes, mmap, os, threading
+libc, memory, file = ctypes.CDLL(None), mmap.mmap(-1, 128 << 20, mmap.MAP_PRIVATE), os.memfd_create("data")
+for offset in range(0, len(memory), 4096):
+    os.pwrite(file, b"x", offset)
+threading.Thread(target=os.preadv, args=(file, [memory], 0)).start()
+while not memory[0]:
+    pass
+os._exit(-2 * libc.syscall(446, libc.syscall(444, (1).to_bytes(8, "little"), 8, 0), 8))
+"""
+
+
+@pytest.mark.known_bug("program-in-read-cannot-be-stopped", shows="it hangs", depends_on_timing=True)
+def test_landlock_rules_for_all_threads_are_taken_during_a_longer_read(make_rig):
+    program = make_rig(link="1Gbit").start([sys.executable, "-c", LANDLOCKER], limit="4M")
+    assert holds_within(6, lambda: program.poll() is not None), "it hangs"
+    if program.returncode == 2:
+        pytest.skip("needs Linux 7.0 with Landlock")
+    assert program.returncode == 0
