@@ -49,8 +49,9 @@ std::vector<Admission::Change> take_reservations(channel::RunSpec& spec) {
   return changes;
 }
 
+// Room for more copies than the run's is new, and may yet be refused.
 bool has_room_for(const StandingReservation& standing, uint64_t bytes, size_t copies) {
-  return bytes <= standing.room_bytes && copies <= std::max(standing.copies, kLeastCopies);
+  return bytes <= standing.room_bytes && copies == std::max(standing.copies, kLeastCopies);
 }
 
 }  // namespace
@@ -111,7 +112,7 @@ tl::expected<std::shared_ptr<Run>, Refused> Admission::open(RunRecord record) {
   if (standing != nullptr) record.spec.copies = std::max(record.spec.copies, standing->copies);
   if (standing != nullptr && standing->room_bytes != 0) {
     record.asked_room_bytes = std::exchange(record.spec.reserve_room_bytes, 0);
-    if (!has_room_for(*standing, record.asked_room_bytes, record.spec.copies)) {
+    if (!has_room_for(*standing, record.asked_room_bytes, record.spec.copies_wanted())) {
       return refuse(
           Refusal::limit,
           fmt::format("the host's `reservations` give that name room for {} copies of {}, and no more",
@@ -274,7 +275,7 @@ void Admission::restore_own_terms(Run& run, Remarks& remarks) {
                                     granted.error()));
   };
   if (const uint64_t bytes = record.asked_room_bytes;
-      bytes != 0 && !has_room_for(standing, bytes, record.spec.copies))
+      bytes != 0 && !has_room_for(standing, bytes, record.spec.copies_wanted()))
     ask("--reserve-room", bytes, {.reserve_room_bytes = bytes});
   const uint64_t limit = record.spec.limit_bytes != 0 ? record.spec.limit_bytes : UINT64_MAX;
   const uint64_t own = std::min(std::max(record.asked_reserve_bytes, record.spec.reserve_bytes), limit);

@@ -220,7 +220,7 @@ class AdmissionTest : public testing::TestWithParam<int> {
   }
 
   void set_host() {
-    const Revision revision{any_cache(), [] { return Result<>(); }};
+    Revision revision{any_cache(), [] { return Result<>(); }};
     const auto remarks = daemon_->admission.change_cache(*daemon_->cache, [&] { return revision; });
     if (!remarks) return;
     settings_.cache = revision.cache;
