@@ -35,6 +35,8 @@ The last step keeps a reservation from being dropped by memory that the account 
 Jobs in a full cgroup now give way as they do to a new reservation, with one fault a millisecond. A job that had pinned too much then waited for ever, since each fault that was put off reset the time for which it had starved.
 A fault that has no frame is now never put off.
 
+A look first took every frame in use for filled. But zeros are filled up to 16 MiB ahead, and those frames were then promised again. Under load, two tests were killed. Only mapped pages count now.
+
 Five older tests relied on a reservation being admitted that could not fit beside its cgroup's local memory. Their cgroup now has room for it, and still none to spare.
 
 ## What it does not cover

@@ -76,8 +76,10 @@ class OpenRun final : public CacheRun {
       ++holding.processes;
       holding.in_hidden_cgroup |= run_.cgroups_of(member).is_guess;
       holding.held += std::max(member.notice.held.load(), member.shared());
-      holding.inherited += account->pages_shared();
+      const uint64_t shared = account->pages_shared();
+      holding.inherited += shared;
       holding.allowance += member.allowance;
+      holding.empty += minus_or_zero(member.allowance, minus_or_zero(member.notice.mapped, shared));
       if (!has_reservation) holding.reserved += std::min(with_slack(member.reserved), member.allowance);
       holding.valued += std::min(member.valued, member.earned);
       holding.pins += std::min(member.pins, member.notice.held.load());

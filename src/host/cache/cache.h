@@ -87,6 +87,7 @@ class CacheRun {
     uint64_t held = 0;
     uint64_t inherited = 0;  // Of those held: about as many as its children still share with a parent.
     uint64_t allowance = 0;
+    uint64_t empty = 0;            // Of that: the frames in which no page of its own is mapped.
     uint64_t valued = 0;           // The pages that may be used again.
     uint64_t pins = 0;             // Others, which it has lately found unable to leave.
     uint64_t proven = 0;           // For a job: what it may have at a service's cost.

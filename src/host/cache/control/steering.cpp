@@ -190,7 +190,7 @@ uint64_t Steering::read_terms() {
       in_use += account->pages_in_use();
       if (account->gauge().is_too_quiet_to_measure()) unmeasured += account->pages_in_use();
     }
-    steered.tenant.unmeasured = with_slack(unmeasured);
+    steered.tenant.unmeasured = unmeasured == 0 ? 0 : std::min(demand, with_room_to_grow(unmeasured, window));
     steered.tenant.in_use = in_use == 0 ? 0 : std::min(demand, with_room_to_grow(in_use, window));
     steered.tenant.scanning = steered.behaviour() == Behaviour::scanning && valued + pins < 2 * window;
     if (steered.behaviour() == Behaviour::scanning) ++steered.scanning_lead;

@@ -122,12 +122,12 @@ void Gauge::classify(Instant now, const Trust& trust) {
   }
   peak_pages_ = std::min(peak_pages_, trust.peak);
   const uint64_t passing = std::max(need_.exchange(0), pages) - pages;
-  if (passing >= passing_frames_ || now >= passing_until_) {
-    passing_frames_ = passing;
+  if (passing >= most_passing_ || now >= passing_until_) {
+    most_passing_ = passing;
     passing_until_ = now + kPassingMemory;
   }
   const uint64_t may_pass = now < freeing_until_ ? trust.buffers : trust.filled;
-  passing_frames_ = std::min(passing_frames_, behaviour_ == Behaviour::scanning ? trust.scanned : may_pass);
+  passing_frames_ = std::min(most_passing_, behaviour_ == Behaviour::scanning ? trust.scanned : may_pass);
 }
 
 bool Gauge::schedule_probes(Duration elapsed, bool frames_contested) {

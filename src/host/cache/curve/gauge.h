@@ -141,6 +141,7 @@ class Gauge {
   uint64_t valued_spent_ = 0;
   uint64_t valued_pages_ = 0;
   uint64_t passing_frames_ = 0;
+  uint64_t most_passing_ = 0;  // Lately, trusted or not.
   Instant passing_until_;
   uint64_t peak_pages_ = 0;
   Instant peak_until_;

@@ -203,13 +203,17 @@ std::vector<Holdup> Ledger::holdups() const {
                run.members,
                [](const Member& member) { return !member.stalled && member.demand > member.target; });
   };
-  const auto waiter = std::ranges::find_if(runs_, is_short);
-  if (waiter == runs_.end()) return {};
   std::vector<Holdup> found;
   for (const RunEntry& run : runs_) {
+    // About a fair share is kept from anybody but a service that has nothing reserved.
+    const bool has_too_much = run.allowance > run.fair_share + run.fair_share / 8;
     const uint64_t frames =
         sum_of(run.members, [&](const Member& member) { return held_up_by(member, now_); });
-    if (frames > 0) found.push_back({waiter->name, run.name, frames * kPageBytes});
+    if (frames == 0) continue;
+    const auto waiter = std::ranges::find_if(runs_, [&](const RunEntry& other) {
+      return (has_too_much || other.is_unreserved_service()) && is_short(other);
+    });
+    if (waiter != runs_.end()) found.push_back({waiter->name, run.name, frames * kPageBytes});
   }
   return found;
 }

@@ -128,6 +128,7 @@ std::optional<Page> PartitionPolicy::choose_victim() {
 
 std::optional<Page> PartitionPolicy::choose_probe(Instant now) {
   now_ = now;
+  streams_.expire(now);  // Or a process that misses no more would keep frames free for them for ever.
   while (gauge_.take_trial_page()) {
     const auto page = replacement_.choose_oldest_spent();
     if (!page) continue;

@@ -86,11 +86,15 @@ void Streams::end_if(Predicate has_ended) {
   });
 }
 
+void Streams::expire(Instant now) {
+  end_if([&](const Stream& stream) { return now - stream.last_fault > kStreamLifetime; });
+}
+
 Stream* Streams::follow(Page page, Absence absence, Instant now) {
+  expire(now);
   // A stream found by chance must end before chance extends it.
   end_if([&](const Stream& stream) {
-    return now - stream.last_fault > kStreamLifetime ||
-           unmatched_ - stream.unmatched_before > kHistory + 8 * stream.window;
+    return unmatched_ - stream.unmatched_before > kHistory + 8 * stream.window;
   });
   const auto stream =
       std::ranges::find_if(streams_, [&](Stream& each) { return advance(each, page, absence); });

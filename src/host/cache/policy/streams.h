@@ -72,6 +72,9 @@ class Streams {
   [[nodiscard]] const Stream* expecting(Page page) const;
   [[nodiscard]] bool just_scanned(Page page) const;
   [[nodiscard]] uint64_t most_unread() const;
+  // Ends those that have long had no fault.
+  void expire(Instant now);
+
   [[nodiscard]] uint64_t total_window() const;
   [[nodiscard]] uint64_t widest_window() const;
 
