@@ -26,9 +26,10 @@ Quotas say where runs are heading, and the account says what can be had now. So 
 |---|---|
 | Quotas and outboxes | The limit less a margin, of an eighth |
 | Overdrafts, parents' copies, and the granting of a reservation | Half of that margin more |
-| A reservation that has been granted | Three quarters more |
+| Reservations together with the smallest outboxes | Three quarters more |
 
 The last step keeps a reservation from being dropped by memory that the account itself has granted.
+If a reservation still cannot get its frames for 2 s, its run goes on with what it has, and status shows that.
 
 ## What went wrong on the way
 
@@ -36,6 +37,7 @@ Jobs in a full cgroup now give way as they do to a new reservation, with one fau
 A fault that has no frame is now never put off.
 
 A look first took every frame in use for filled. But zeros are filled up to 16 MiB ahead, and those frames were then promised again. Under load, two tests were killed. Only mapped pages count now.
+It also kept no room for the outbox of a process that was just attaching, which killed one run in eight of a test.
 
 Five older tests relied on a reservation being admitted that could not fit beside its cgroup's local memory. Their cgroup now has room for it, and still none to spare.
 

@@ -462,8 +462,8 @@ void check_held_cache(const Survey& survey, Problems& problems) {
   if (holdups.empty()) return;
   problems.push_back(
       {"CACHE_HELD", "warn", some_of(holdups),
-       "The service misses more than it should. The other run is stopped, or its pages cannot leave.",
-       "Continue or end that run, or give the service a reservation with `farfence set`."});
+       "That run misses more than it should. The other is stopped, or its pages cannot leave.",
+       "Continue or end the stopped run, or give the other a reservation with `farfence set`."});
 }
 
 Problems problems_in(const Survey& survey) {

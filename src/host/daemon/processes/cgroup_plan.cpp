@@ -48,16 +48,20 @@ uint64_t usable_frames(uint64_t limit) { return minus_or_zero(limit, margin_of(l
 
 CgroupPlan plan_cgroup(CgroupLook look) {
   std::vector<Holding>& holdings = look.holdings;
+  // A run that has no process yet is about to get one.
+  for (Holding& holding : holdings) holding.processes = std::max<uint64_t>(holding.processes, 1);
   const uint64_t usable = usable_frames(look.limit);
   const uint64_t quarter = (look.limit - usable) / 4;
   const uint64_t room = minus_or_zero(usable, minus_or_zero(look.used, sum_of(holdings, own_pages)));
 
   // A child's copies pass for local memory above. They will leave, so they cost no reservation its room.
   CgroupPlan plan{.local = minus_or_zero(look.used, sum_of(holdings, &Holding::held))};
+  // The third quarter is for the outboxes, which pass for local memory once they have been used.
+  const uint64_t grace = std::min(quarter, sum_of(holdings, &Holding::outboxes));
   const std::vector<uint64_t> kept =
-      keep_reservations(look, minus_or_zero(usable + 2 * quarter, plan.local), quarter);
+      keep_reservations(look, minus_or_zero(usable + 2 * quarter, plan.local), grace);
   const uint64_t reserved = std::reduce(kept.begin(), kept.end());
-  const uint64_t processes = std::max<uint64_t>(sum_of(holdings, &Holding::processes), 1);
+  const uint64_t processes = sum_of(holdings, &Holding::processes);
   const uint64_t outboxes =
       std::min(processes * channel::kOutboxSlots, std::max(minus_or_zero(room, reserved) / 2, quarter));
   const uint64_t loose = outboxes / processes;

@@ -1,7 +1,7 @@
 // How the memory of one cgroup is given out, from one look at it. Sizes are in frames.
 //
 // Quotas and outboxes stay a margin below the limit. Pages that have no frame may take half of that margin,
-// since the only other way is to wait or be killed. A granted reservation may take three quarters.
+// since the only other way is to wait or be killed. Reservations and outboxes may take three quarters.
 #pragma once
 
 #include <span>

@@ -246,7 +246,12 @@ void MemoryCgroups::look_at(Group& group, Instant now) const {
   for (size_t i = 0; auto& [occupant, room] : group.rooms) {
     const CacheRun::Holding& holding = look.holdings[i];
     room = plan.rooms[i++];
-    room.is_short |= holding.allowance < room.reserved && group.awaited_since < now - kPatience;
+    // It evicts nothing below its reservation, so it must not wait for ever for frames that do not come.
+    if (const uint64_t reach = holding.allowance + plan.left.all;
+        reach < room.reserved && group.awaited_since < now - kPatience) {
+      room.now = reach;
+      room.is_short = true;
+    }
     // The pages of processes that have yet to be taken over pass for local memory. So only the account holds.
     if (restoring_) {
       room = {.loose = room.loose};

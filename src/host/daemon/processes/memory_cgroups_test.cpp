@@ -101,6 +101,15 @@ TEST(PlanCgroup, ANewReservationAwaitsWhatNeighboursStillHold) {
   EXPECT_EQ(plan.awaited, 30'000 - plan.left.all);
 }
 
+TEST(PlanCgroup, AReservationThatIsKeptCanBeFilled) {
+  for (uint64_t local = 5000; local < 15'000; local += 250) {
+    const CgroupPlan plan = plan_cgroup(
+        {.limit = kRoom, .used = local, .holdings = {{.reserved = 50'000}}, .kept_before = {50'000}});
+    EXPECT_EQ(plan.awaited, 0) << local;
+    EXPECT_LT(local + plan.left.all + plan.rooms[0].loose, kRoom) << local;
+  }
+}
+
 TEST(PlanCgroup, WorkersOutboxesFitBesideTheReservation) {
   const Room room = plan_for({{.held = 50'000, .reserved = 50'000, .processes = 13}}).rooms[0];
   EXPECT_LE(room.now + 13 * room.loose, usable_frames(kRoom));
