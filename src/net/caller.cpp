@@ -48,6 +48,7 @@ struct Route {
   std::deque<WaitingRequest> waiting;
   Instant probe_at = kNever;
   MissedReplies missed;
+  Ip source;       // The peer's last choice, or the wildcard if there is none to make.
   Flow main_flow;  // To the listener's address.
   Flow bulk_flow;
 
@@ -75,7 +76,9 @@ class UdpCaller final : public Caller {
         bind_ip_(options.bind_ip),
         link_(options.link),
         gauge_(options.gauge),
-        on_other_run_(options.on_other_run) {}
+        on_other_run_(options.on_other_run) {
+    if (options.book != nullptr) read(*options.book);
+  }
 
   Result<std::unique_ptr<CallerPort>> open_port() override;
 
@@ -109,12 +112,9 @@ class UdpCaller final : public Caller {
 
   Peer& peer_at(Address listener) {
     const std::scoped_lock lock(mutex_);
-    return peers_.try_emplace(listener, keys_, on_other_run_ ? history_with(listener) : 0).first->second;
-  }
-  // A clone works out the same name, even for a listener that it meets later. No two addresses may share one,
-  // since they could be one listener's.
-  [[nodiscard]] uint64_t history_with(Address listener) const {
-    return std::bit_cast<std::array<uint64_t, 4>>(derive_key(life_, "history", {bytes_of(listener)}))[0] | 1;
+    if (const auto found = peers_.find(listener); found != peers_.end()) return found->second;
+    return peers_.try_emplace(listener, keys_, on_other_run_ ? history_with(listener) : nullptr)
+        .first->second;
   }
 
   void report_other_run(Address listener) const { on_other_run_(listener); }
@@ -125,6 +125,33 @@ class UdpCaller final : public Caller {
   }
 
  private:
+  // Only once, since a backup may be copied over it in use.
+  void read(HistoryBook& book) {
+    books_key_ = book.key;
+    for (HistoryCounts& entry : book.entries) {
+      if (const uint64_t name = entry.name; name != 0) {
+        inherited_[name] = std::make_unique<OwnHistory>(name, &entry);
+      } else {
+        free_entries_.push_back(&entry);
+      }
+    }
+  }
+
+  // A clone works out the same name, even for a listener that it meets later. No two addresses may share one,
+  // since they could be one listener's.
+  std::unique_ptr<OwnHistory> history_with(Address listener) {
+    const auto name_under = [&](const Key& key) {
+      return std::bit_cast<std::array<uint64_t, 4>>(derive_key(key, "history", {bytes_of(listener)}))[0] | 1;
+    };
+    const uint64_t name = name_under(books_key_);
+    if (auto inherited = inherited_.extract(name)) return std::move(inherited.mapped());
+    if (free_entries_.empty()) return std::make_unique<OwnHistory>(name_under(life_));
+    HistoryCounts* const entry = free_entries_.back();
+    free_entries_.pop_back();
+    entry->name = name;
+    return std::make_unique<OwnHistory>(name, entry);
+  }
+
   [[nodiscard]] std::shared_ptr<CallerSession> session_with(Address listener) const {
     const std::scoped_lock lock(mutex_);
     const auto found = peers_.find(listener);
@@ -136,8 +163,11 @@ class UdpCaller final : public Caller {
   const std::shared_ptr<InjectedLink> link_;
   const std::shared_ptr<LinkGauge> gauge_;
   const std::function<void(Address)> on_other_run_;
+  Key books_key_{};
   const Key life_ = random_value<Key>();
   mutable std::mutex mutex_;
+  std::map<uint64_t, std::unique_ptr<OwnHistory>> inherited_;  // By name, until their listeners are called.
+  std::vector<HistoryCounts*> free_entries_;
   std::map<Address, Peer> peers_;
   std::vector<Seat> free_seats_;
   uint32_t seat_count_ = 0;
@@ -161,6 +191,8 @@ class UdpCallerPort final : public CallerPort, Gate {
 
   void send(Address to, Traffic traffic, Bytes head, Bytes payload) override {
     Route& route = route_to(to);
+    if (flows_->home().has_choice_of_source(to.ip))
+      route.source = route.peer.source.for_request(to, clock_now());
     if (join_session(route)) {
       flows_->on_request(route.flow_of(traffic), to.ip);
       send_now(route, traffic, head, payload);
@@ -201,7 +233,11 @@ class UdpCallerPort final : public CallerPort, Gate {
     return got;
   }
 
-  UdpSocket& socket_for(Route& route, Traffic traffic) { return flows_->socket_of(route.flow_of(traffic)); }
+  UdpSocket& socket_for(Route& route, Traffic traffic) {
+    UdpSocket& socket = flows_->socket_of(route.flow_of(traffic));
+    socket.choose_source(route.source);
+    return socket;
+  }
 
   Route& route_to(Address listener) {
     auto& route = seat_.by_address[listener];
@@ -302,8 +338,10 @@ class UdpCallerPort final : public CallerPort, Gate {
   // The echo of an empty ping brings the flow home.
   void review_detour(Route& route, Traffic traffic, Instant now) {
     Flow& flow = route.flow_of(traffic);
-    if (flow.review_at <= now && flows_->review(flow, now) && route.session)
+    if (flow.review_at <= now && flows_->review(flow, now) && route.session) {
+      flows_->home().choose_source(route.source);
       send_from(flows_->home(), nullptr, route, next_message(route, traffic, Purpose::ping, {}, {}));
+    }
     chase_at_ = std::min(chase_at_, flow.review_at);
   }
 
@@ -385,6 +423,7 @@ class UdpCallerPort final : public CallerPort, Gate {
       return std::nullopt;
     }
     flows_->on_answer(screened_->flow_of(traffic_of(envelope.lane)), inbox_.socket());
+    if (!screened_->source.is_any()) screened_->peer.source.on_answer();
     if (envelope.purpose == Purpose::ping_echo && message.empty()) return std::nullopt;
     CallerSession& session = *screened_->session;
     if (envelope.purpose == Purpose::path_echo) {
