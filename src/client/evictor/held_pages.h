@@ -6,6 +6,7 @@
 #include <linux/mempolicy.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <optional>
 
 #include "client/os/kernel.h"
@@ -32,6 +33,31 @@ bool may_be_held(uintptr_t address, size_t bytes, const auto& read) {
   if (!read() || migrate(address, bytes) < 0) return true;
   const std::optional<long> faults = count_own_faults();
   return !faults || !read() || count_own_faults() != faults;
+}
+
+// Calls `keep` for each page that `any_held(first, end)` has not cleared. Tests are slow, so it first tries
+// the distance between the last two held pages. After a row of those, it keeps an eighth as many untested.
+void for_each_held(size_t first, size_t end, const auto& any_held, const auto& keep) {
+  size_t after_kept = first;
+  size_t kept_in_row = 0;
+  size_t suspect_end = end;  // A held page is expected before it.
+  size_t count = (end - first) / 2;
+  for (size_t next = first; next < end;) {
+    count = std::clamp<size_t>(count, 1, end - next);
+    if (!any_held(next, next + count)) {
+      next += count;
+      kept_in_row = 0;
+      count = next < suspect_end ? (suspect_end - next) / 2 : 2 * count;
+    } else if (count > 1) {
+      suspect_end = next + count;
+      count /= 2;
+    } else {
+      count = next - after_kept;
+      after_kept = std::min(next + 1 + (kept_in_row / 8), end);
+      for (; next < after_kept; ++next, ++kept_in_row) keep(next);
+      suspect_end = next + count + 1;
+    }
+  }
 }
 
 }  // namespace farfence::client

@@ -2,7 +2,6 @@
 
 #include <linux/mempolicy.h>
 
-#include <numeric>
 #include <tuple>
 #include <utility>
 
@@ -171,8 +170,11 @@ void PageRemover::settle(size_t first, size_t end) {
   for (size_t i = first; i < end; ++i) {
     if (staged_[i].ordered->outcome == Outcome::stayed) return_uncounted(i);
   }
-  // The first test is of the whole part, which thereby stays one mapping.
-  if (any_held(first, end, kPartBytes)) return_held(first, end);
+  // The first test is of the whole part, which thereby stays one mapping. A brief hold is worth no search.
+  if (!any_held(first, end, kPartBytes) || !any_held(first, end)) return;
+  for_each_held(
+      first, end, [&](size_t from, size_t to) { return any_held(from, to); },
+      [&](size_t index) { return_held(index); });
 }
 
 // The kernel may have moved any page that it was asked to, whatever it said. A mapping that lets none return
@@ -184,25 +186,15 @@ void PageRemover::return_uncounted(size_t index) const {
   }
 }
 
-// Puts back those of the staged pages that the kernel holds, and a few of their neighbours.
-void PageRemover::return_held(size_t first, size_t end) {
-  constexpr size_t kMostUntested = 8;
-  if (end - first > kMostUntested) {
-    const size_t middle = std::midpoint(first, end);
-    if (any_held(first, middle)) return_held(first, middle);
-    if (any_held(middle, end)) return_held(middle, end);
-    return;
-  }
-  for (size_t i = first; i < end; ++i) {
-    // One that the kernel will not move back can only be waited for.
-    while (staged_[i].moved) {
-      if (move_back(i).pages == 1) {
-        staged_[i].ordered->outcome = Outcome::stayed;
-        break;
-      }
-      if (!any_held(i, i + 1)) break;
-      sleep_while(Word(), 0, &kPatience);
+// One that the kernel will not move back can only be waited for.
+void PageRemover::return_held(size_t index) {
+  while (staged_[index].moved) {
+    if (move_back(index).pages == 1) {
+      staged_[index].ordered->outcome = Outcome::stayed;
+      return;
     }
+    if (!any_held(index, index + 1)) return;
+    sleep_while(Word(), 0, &kPatience);
   }
 }
 

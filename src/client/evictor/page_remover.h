@@ -78,7 +78,7 @@ class PageRemover {
   long set_write_protection(PageRange pages, uint64_t mode) const;
   void settle(size_t first, size_t end);
   void return_uncounted(size_t index) const;
-  void return_held(size_t first, size_t end);
+  void return_held(size_t index);
   [[nodiscard]] bool any_held(size_t first, size_t end, size_t least_bytes = 0) const;
 
   uintptr_t arena_ = 0;

@@ -7,6 +7,8 @@
 
 #include <cstring>
 #include <future>
+#include <random>
+#include <set>
 #include <string>
 #include <thread>
 
@@ -186,12 +188,58 @@ TEST_F(PageRemoverTest, MovesPagesThatForkOnceShared) {
 // A pipe stands for the readers in held_pages.h.
 TEST_F(PageRemoverTest, KeepsAPageThatTheKernelHoldsUntilItLetsGo) {
   const Fd reader = hold_in_pipe(2);
-  EXPECT_EQ(carry_out({{Action::move, {2, 2}}}), "==");
+  EXPECT_EQ(carry_out({{Action::move, {2, 2}}}), "=d");
   *page(2) = 'x';
   char seen = 0;
   ASSERT_EQ(read(reader.get(), &seen, 1), 1);
   EXPECT_EQ(seen, 'x');
-  EXPECT_EQ(carry_out({{Action::move, {2, 2}}}), "cd");
+  EXPECT_EQ(carry_out({{Action::move, {1, 2}}}), "bc");
+}
+
+struct Search {
+  explicit Search(const std::set<size_t>& held) {
+    const auto any_held = [&](size_t first, size_t end) {
+      ++tests;
+      if (held.lower_bound(first) != held.lower_bound(end)) return true;
+      for (size_t page = first; page < end; ++page) cleared.insert(page);
+      return false;
+    };
+    for_each_held(0, channel::kOrderPages, any_held, [&](size_t page) { kept.insert(page); });
+  }
+
+  std::set<size_t> cleared;
+  std::set<size_t> kept;
+  size_t tests = 0;
+};
+
+TEST(HeldPages, EachPageIsEitherClearedOrKept) {
+  for (unsigned percent = 0; percent <= 100; ++percent) {
+    std::mt19937 random(percent);
+    std::set<size_t> held;
+    for (size_t page = 0; page < channel::kOrderPages; ++page) {
+      if (random() % 100 < percent) held.insert(page);
+    }
+    const Search search(held);
+    for (size_t page = 0; page < channel::kOrderPages; ++page)
+      ASSERT_NE(search.cleared.contains(page), search.kept.contains(page)) << percent;
+    EXPECT_LE(search.kept.size(), held.size() * 9 / 8) << percent;
+  }
+}
+
+TEST(HeldPages, EvenlySpacedOnesTakeTwoTestsEach) {
+  std::set<size_t> held;
+  for (size_t page = 3; page < channel::kOrderPages; page += 8) held.insert(page);
+  const Search search(held);
+  EXPECT_EQ(search.kept, held);
+  EXPECT_LE(search.tests, (2 * held.size()) + 20);
+}
+
+TEST(HeldPages, ARowTakesFewTests) {
+  std::set<size_t> held;
+  for (size_t page = 100; page < 900; ++page) held.insert(page);
+  const Search search(held);
+  EXPECT_LE(search.kept.size(), held.size() * 9 / 8);
+  EXPECT_LE(search.tests, held.size() / 10);
 }
 
 // Like Linux 6.18 at its worst, it reports no move.

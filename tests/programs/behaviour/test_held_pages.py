@@ -73,7 +73,6 @@ print(sum(mapped))
 """
 
 
-@pytest.mark.known_bug("scattered-held-pages-keep-their-neighbours", shows="pages stayed", depends_on_timing=True)
 def test_scattered_in_a_pipe_they_keep_no_others(cluster):
     stayed = int(cluster.run([sys.executable, "-c", SCATTERER], limit="2M").stdout)
     assert stayed <= 32, f"{stayed} pages stayed for 16"
