@@ -1,13 +1,14 @@
 """Eviction on the kernels, and with the settings, under which a page is not where the kernel says."""
 
 import os
+import signal
 import sys
 import time
 from pathlib import Path
 
 import pytest
 
-from local_cluster import BUILD, execute, of_each_thread
+from local_cluster import BUILD, evictors_of, execute, of_each_thread, wait_until
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
@@ -118,3 +119,49 @@ def test_pages_leave_beside_a_real_time_thread_that_never_sleeps(small_cluster):
         is_waiting = any("lru_add_drain_all" in stack for stack in of_each_thread(writer.pid, "stack").values())
         waits = waits + 1 if is_waiting else 0
         assert waits < 6, "the evictor waited for that core for half a second"
+
+
+def waits_for_locks(pid):
+    """Each thread that is in the locks of the test for held pages, with a figure that changes whenever it runs."""
+    runs = of_each_thread(pid, "schedstat")
+    return {(thread, runs.get(thread)) for thread, stack in of_each_thread(pid, "stack").items()
+            if "lru_cache_disable" in stack or "lru_add_drain_all" in stack}
+
+
+@pytest.mark.guest("6.18")
+def test_pages_leave_beside_jobs_that_get_no_core(small_cluster):
+    """Two jobs are starved by their policy, and two by their cgroup. Each round catches them at another point."""
+    group = Path("/sys/fs/cgroup/idle")
+    group.mkdir()
+    (group.parent / "cgroup.subtree_control").write_text("+cpu")
+    (group / "cpu.idle").write_text("1")
+    Path("/proc/sys/kernel/sched_autogroup_enabled").write_text("0")
+    rewriter = [*small_cluster.prefix(limit="2M"), "dd", "if=/dev/zero", "of=/dev/null", "bs=12M"]
+    humblers = [["chrt", "--idle", "0"], ["sh", "-c", f'echo $$ > {group}/cgroup.procs; exec "$@"', "sh"]] * 2
+    jobs = [small_cluster.spawn(["taskset", "-c", "2", *humbler, *rewriter]) for humbler in humblers]
+    writer = small_cluster.spawn(["taskset", "-c", "0,1", *rewriter])
+    for program in [*jobs, writer]:
+        wait_until(lambda: waits_for_locks(program.pid), timeout=120, what="changed pages to be tested")
+    crowd = small_cluster.spawn(["taskset", "-c", "2", "sh", "-c", "while :; do :; done & " * 16 + "wait"])
+    for _ in range(8):
+        os.killpg(crowd.pid, signal.SIGCONT)
+        time.sleep(0.5)
+        waits = waits_for_locks(writer.pid)
+        try:
+            wait_until(lambda: not waits & waits_for_locks(writer.pid), timeout=3, what="the jobs to release the locks")
+        finally:
+            os.killpg(crowd.pid, signal.SIGSTOP)
+        time.sleep(0.2)
+    for job in jobs:
+        evictor = int(evictors_of(job.pid)[0].name)
+        wait_until(lambda: os.sched_getscheduler(evictor) == os.sched_getscheduler(job.pid), what="the loan to end")
+
+
+def test_a_new_daemon_takes_back_the_priority_that_the_last_one_lent(small_cluster):
+    job = small_cluster.start(["chrt", "--batch", "0", sys.executable, "-c", "input('\\n')"], attach="at-once")
+    assert job.stdout.readline()
+    evictor = int(evictors_of(job.pid)[0].name)
+    small_cluster.kill("host0")
+    os.sched_setscheduler(evictor, os.SCHED_FIFO | os.SCHED_RESET_ON_FORK, os.sched_param(1))
+    small_cluster.up()
+    wait_until(lambda: os.sched_getscheduler(evictor) == os.SCHED_BATCH, what="the loan to end")

@@ -6,6 +6,11 @@
 
 namespace farfence::host {
 
+bool is_evicting_thread(const std::filesystem::path& task) {
+  const std::string name = word_in(task / "comm");
+  return name == "farfence-evict" || name == "farfence-assist";
+}
+
 Duration CoreWaits::look(int pid, bool is_older) {
   constexpr size_t kMostAtOnce = 64;
   const std::filesystem::path tasks = "/proc/" + std::to_string(pid) + "/task";
@@ -23,10 +28,7 @@ Duration CoreWaits::look(int pid, bool is_older) {
     auto& [tid, thread] = *next;
     last_read_ = tid;
     const std::filesystem::path task = tasks / std::to_string(tid);
-    if (!thread.waited) {
-      const std::string name = word_in(task / "comm");
-      thread.is_evictor = name == "farfence-evict" || name == "farfence-assist";
-    }
+    if (!thread.waited) thread.is_evictor = is_evicting_thread(task);
     Duration::rep ran = 0;  // Documentation/scheduler/sched-stats.rst
     Duration::rep waited = 0;
     if (thread.is_evictor || !(std::ifstream(task / "schedstat") >> ran >> waited)) continue;
