@@ -110,6 +110,7 @@ add_library(farfence_host STATIC
   daemon/processes/tender.cpp
   daemon/refusal_log.cpp
   daemon/stalls/core_waits.cpp
+  daemon/stalls/lock_holders.cpp
   daemon/stalls/stall_watch.cpp
   state/daemon_lock.cpp
   state/living_programs.cpp

@@ -20,6 +20,7 @@
 #include "host/daemon/operators_port.h"
 #include "host/daemon/processes/later_features.h"
 #include "host/daemon/processes/owners.h"
+#include "host/daemon/stalls/lock_holders.h"
 #include "members/members_file.h"
 #include "net/address.h"
 #include "net/resolver.h"
@@ -205,6 +206,9 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   const auto wait_watcher = keep_ticking("waits", wait_bell, -1, [&] { return waits.tick(clock_now()); });
   Bell stall_bell;
   const auto stall_watcher = keep_ticking("stalls", stall_bell, -1, [&] { return stalls.tick(clock_now()); });
+  LockHolders lock_holders(processes);
+  Bell lender_bell;
+  const auto lender = keep_ticking("lender", lender_bell, -1, [&] { return lock_holders.tick(clock_now()); });
   const auto confiner = keep_ticking("cgroups", cgroups_bell, -1, [&] {
     return cgroups.tick([&] { return tenants_of(processes); }, clock_now());
   });
