@@ -116,7 +116,7 @@ The wait for writes to `/proc/PID/mem` went too, since the test finds those. It 
 | Instead | Why not |
 |---|---|
 | Test on every kernel but the one that we read | It misses patched kernels and the pipe, and keeps all the signs for one kernel |
-| `MADV_FREE`, copy, `MADV_PAGEOUT`, and keep what remains, as reclaim itself would | Not built. It interrupts no other CPU, but reclaim could drop a page before the copy |
+| `MADV_FREE`, copy, `MADV_PAGEOUT`, and keep what remains, as reclaim itself would | It interrupts no other CPU, but [can lose a read](lent-priority.md#tests-that-need-no-such-lock) |
 
 **Cost.** Three runs each in turn, on 20 cores with a load of 60, which hides much. The test was turned on by an imitated taint.
 

@@ -8,4 +8,10 @@
 
 **Not fixed.** We kept the test, since without it a read could be lost.
 
+| Option | Why not |
+|---|---|
+| A test that waits for no other core | We [tried two](../lent-priority.md#tests-that-need-no-such-lock). One can lose a read. The other is 16 times as slow, and takes pages in that core's list for held |
+| Lend the evictor priority | It is asleep. The starved thread is the kernel's |
+| Lend that kernel thread priority | Not built. It would have to go ahead of the real-time thread, with whatever other work it has, and that is the operator's choice |
+
 **Test,** expected to fail: `test_pages_leave_beside_a_real_time_thread_that_never_sleeps` in `tests/programs/behaviour/test_kernels.py`.

@@ -1,11 +1,20 @@
-# Scattered pages that the kernel holds keep their neighbours, and slow the program (open)
+# Scattered pages that the kernel held kept their neighbours, and slowed the program
 
 **Found by** a model, in the fix that [tests every changed page](unknown-holder-loses-its-pages.md) before it leaves.
 
-**How it shows.** A program with a limit of 16 MiB left 12 MiB of changed pages in pipes, one page in eight, and went on writing other memory. It took 0.5 s on 0.6.0, and now had not ended after 30 s, on a busy machine. No data is wrong.
+**How it showed.** A program with a limit of 16 MiB left 12 MiB of changed pages in pipes, one page in eight, and went on writing other memory. It took 0.5 s on 0.6.0, and now had not ended after 30 s, on a busy machine. No data was wrong.
 
-**Cause.** The test says only whether any page of a range is held, and takes about a millisecond. `PageRemover::return_held` halves the range down to eight pages, and keeps all eight. The daemon offers them again every 100 ms.
+**Cause.** The test says only whether any page of a range is held, and takes about a millisecond. The evictor halved the range down to eight pages, and kept all eight. The daemon offered them again every 100 ms, at a test for every four.
 
-**Why the fix stays.** Without it, reads by unknown drivers are lost. Halving down to single pages would keep no neighbours, but takes about three times as many tests. Longer waits between offers would let brief pins add up against the headroom. Neither was tried.
+**Fix.** `for_each_held` goes down to single pages. It first tries the distance between the last two, so evenly spaced ones take two tests each.
+Held pages tend to be offered again together, so after a row of them it keeps an eighth as many untested. A page still leaves only once a test has cleared it.
 
-**Test,** expected to fail: `test_scattered_in_a_pipe_they_keep_no_others` in `tests/programs/behaviour/test_held_pages.py`. It counts pages, and times nothing.
+| Instead | Why not |
+|---|---|
+| Halve down to single pages | Two tests for each page of a row, at every offer |
+| Wait longer between offers | Brief pins would add up against the headroom |
+| A test that answers for each page | [One is unsafe, and the other slow](../lent-priority.md#tests-that-need-no-such-lock) |
+
+**Cost.** FIGURES Pages that are held densely and at random can take more than a test each when they are first offered.
+
+**Tests.** `test_scattered_in_a_pipe_they_keep_no_others` in `tests/programs/behaviour/test_held_pages.py`, and the unit tests `HeldPages.*`.
