@@ -55,14 +55,15 @@ def test_in_a_server_that_is_handed_the_device_of_an_earlier_mount(cluster, tmp_
     assert (result.returncode, result.stdout, result.stderr) == (0, "", "")
 
 
-# Leaves every eighth of its first 128 pages in a pipe, writes other memory, and prints how many of the 128 are mapped.
+# Leaves every eighth of 128 pages in a pipe, writes other memory, and prints how many of the 128 are mapped.
+# They are not the scan's first, which the cache may keep anyway.
 SCATTERER = """
 import ctypes, mmap, os
 libc = ctypes.CDLL(None)
-size, pages = 24 << 20, 128
-block = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
-start = ctypes.addressof(ctypes.c_char.from_buffer(block))
-ctypes.memset(start, 1, pages << 12)
+lead, size, pages = 8 << 20, 24 << 20, 128
+block = mmap.mmap(-1, lead + size, mmap.MAP_PRIVATE)
+start = ctypes.addressof(ctypes.c_char.from_buffer(block)) + lead
+ctypes.memset(start - lead, 1, lead + (pages << 12))
 reader, writer = os.pipe()
 for page in range(0, pages, 8):
     assert libc.vmsplice(writer, (ctypes.c_size_t * 2)(start + (page << 12), 4096), 1, 0) == 4096
