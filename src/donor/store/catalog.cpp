@@ -143,7 +143,7 @@ bool Catalog::put_owner(layout::OwnerRecord record) {
   // The last slot is kept for replacing a record.
   if (free_owner_slots_.size() < (known != nullptr && known->slot ? 1U : 2U)) return false;
   Owner& owner = owners_[record.id];
-  record.steps = owner.record.steps;
+  record.set_steps(owner.record.steps());
   owner.record = record;
   write_record(owner);
   return true;
@@ -152,9 +152,8 @@ bool Catalog::put_owner(layout::OwnerRecord record) {
 void Catalog::put_step(const CallerId& id, const layout::LastStep& step) {
   const auto found = owners_.find(id);
   if (found == owners_.end() || !found->second.slot) return;
-  auto& [latest, other] = found->second.record.steps;
-  if (latest.history != step.history) other = latest;
-  latest = step;
+  const auto [latest, other] = found->second.record.steps();
+  found->second.record.set_steps({step, latest.history != step.history ? latest : other});
   write_record(found->second);
 }
 

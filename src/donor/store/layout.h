@@ -60,9 +60,17 @@ struct OwnerRecord {
   uint64_t incarnation = 0;
   uint64_t rescue_salt = 0;  // Zero if every rescue may have been listed. See rescues.cpp.
   wire::Reserved reserved;
-  std::array<LastStep, 2> steps{};  // The latest first. A host has a history for each address of the donor.
-  std::array<uint64_t, 8> spare{};
+  std::array<uint64_t, 14> spare{};
   uint64_t check = 0;
+
+  // In the first spare words, the latest first. A host has a history for each address of the donor.
+  using Steps = std::array<LastStep, 2>;
+  [[nodiscard]] Steps steps() const {
+    Steps steps;
+    std::memcpy(static_cast<void*>(&steps), spare.data(), sizeof steps);
+    return steps;
+  }
+  void set_steps(const Steps& steps) { std::memcpy(spare.data(), &steps, sizeof steps); }
 };
 
 inline constexpr uint32_t kNoBody = UINT32_MAX;

@@ -13,7 +13,7 @@ layout::LastStep Store::last_step(const CallerId& owner, uint64_t history) const
   const std::shared_lock lock(catalog_mutex_);
   const std::lock_guard no_stepper(stepping_);
   if (const auto* known = catalog_.find(owner)) {
-    for (const layout::LastStep& step : known->record.steps) {
+    for (const layout::LastStep& step : known->record.steps()) {
       if (step.history == history) return step;
     }
   }
