@@ -109,6 +109,7 @@ add_library(farfence_host STATIC
   daemon/processes/unserved_arenas.cpp
   daemon/processes/tender.cpp
   daemon/refusal_log.cpp
+  daemon/reports.cpp
   daemon/stalls/core_waits.cpp
   daemon/stalls/stall_watch.cpp
   state/daemon_lock.cpp

@@ -8,6 +8,7 @@
 #include "base/release.h"
 #include "host/daemon/java_options.h"
 #include "host/daemon/local_memory.h"
+#include "host/daemon/reports.h"
 #include "net/address.h"
 
 namespace farfence::host {
@@ -119,7 +120,8 @@ Json describe(const WaitWatch::Attaching& attaching, Instant now) {
 // Frames and quotas move between processes all the time. Only those of one instant add up.
 auto survey(std::span<const std::shared_ptr<ServedProcess>> processes, Cache& cache) {
   std::vector<std::pair<std::shared_ptr<ServedProcess>, PartitionReport>> reports;
-  for (const auto& process : processes) reports.emplace_back(process, process->report());
+  for (PartitionReport& report : reports_on(processes))
+    reports.emplace_back(processes[reports.size()], std::move(report));
   cache.while_still([&] {
     for (auto& [process, report] : reports) {
       report.resident_pages = process->frames().held();
@@ -299,10 +301,8 @@ Json Commands::status(const Json& request) const {
     entry["waits_for"] = wait.since == kNever ? Json() : Json(wait.for_what);
     entry["class"] = run.terms.latency_class ? "latency" : "batch";
   }
-  for (const auto& child : processes_.newborn()) {
-    PartitionReport report = child->report();
+  for (PartitionReport& report : reports_on(processes_.newborn()))
     add_to(total, report, donors, donors_heard);
-  }
   status["committed_bytes"] = total.committed_extents * kExtentBytes;
   status["single_copy_bytes"] = total.single_copy_extents * kExtentBytes;
   status["three_copy_bytes"] = total.three_copy_extents * kExtentBytes;
@@ -383,8 +383,8 @@ Json Commands::at_risk(const std::set<std::string>& named) const {
     if (std::ranges::count(processes, child) == 0) processes.push_back(child);
   }
   Json hit = Json::array();
-  for (const auto& process : processes) {
-    const uint64_t extents = extents_in_fewer_domains(1, process->report(), donors);
+  for (const auto& [process, report] : survey(processes, cache_)) {
+    const uint64_t extents = extents_in_fewer_domains(1, report, donors);
     if (extents == 0) continue;
     hit.push_back({{"name", runs_.spec_of(*process->origin().run).name.view()},
                    {"host", options_.name},

@@ -25,7 +25,7 @@ struct HostOptions {
   CacheOptions cache;                  // At the start.
   Reviser revise;
   std::function<void()> drop_outdated_changes = [] {
-  };                                  // Of `set-host`. Only the daemon that has the lock may.
+  };  // Of `set-host`. Only the daemon that has the lock may.
   uint64_t link_bits_per_second = 0;  // A ceiling on the rate that is found, or none.
   net::LinkInjection injection;
   channel::Commit commit = channel::Commit::map;

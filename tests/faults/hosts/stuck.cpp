@@ -3,8 +3,12 @@
 // Each line of input starts a step. A thread writes to the file's mapping, and waits. Another changes that
 // mapping, and waits for the first with the lock. Last, the main thread writes to pages of its heap that it
 // has only read since they were fetched. Once all go on, it prints whether its heap is right.
+//
+// With a second word, a child of fork does all that, and its last step begins at a page that it has
+// inherited.
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -15,6 +19,7 @@ namespace {
 
 constexpr size_t kPage = 4096;
 constexpr size_t kPages = 512;
+constexpr size_t kInherited = 3072;  // A few would not be write-protected.
 constexpr size_t kRewritten = 16;
 
 std::binary_semaphore may_write(0);
@@ -30,11 +35,18 @@ size_t sum_of(volatile char* heap) {
 
 }  // namespace
 
-int main(int /*count*/, char** words) {
+int main(int count, char** words) {
   constexpr int kAccess = PROT_READ | PROT_WRITE;
   void* const file = mmap(nullptr, kPage, kAccess, MAP_SHARED, open(words[1], O_RDWR), 0);
   auto* const heap =
       static_cast<char*>(mmap(nullptr, kPages * kPage, kAccess, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  auto* const inherited = static_cast<volatile char*>(
+      mmap(nullptr, kInherited * kPage, kAccess, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  const bool in_a_child = count > 2;
+  if (in_a_child) {
+    for (size_t page = 0; page < kInherited; ++page) inherited[page * kPage] = 1;
+    if (fork() != 0) return wait(nullptr) > 0 ? 0 : 1;
+  }
   const std::jthread writer([file] {
     may_write.acquire();
     *static_cast<volatile char*>(file) = 1;
@@ -53,6 +65,7 @@ int main(int /*count*/, char** words) {
   if (read(STDIN_FILENO, &line, 1) == 1) may_write.release();
   if (read(STDIN_FILENO, &line, 1) == 1) may_protect.release();
   if (read(STDIN_FILENO, &line, 1) != 1) return 1;
+  if (in_a_child) *inherited = 2;
   for (size_t back = 0; back < kRewritten; ++back) scattered(heap, kPages - back) = 2;
   sum_of(heap);
   std::puts(sum_of(heap) == kPages + kRewritten ? "right" : "wrong");

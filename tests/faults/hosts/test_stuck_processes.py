@@ -9,6 +9,7 @@ import pytest
 from local_cluster import execute, of_each_thread, wait_until
 from record import CLIENTS
 from runs import ask, next_line, shell, start_host, tell
+from service_manager import ServiceManager
 
 pytestmark = [pytest.mark.guest("6.18", modules=["ext4"]), pytest.mark.at_once]
 
@@ -17,9 +18,15 @@ def states_of(pid):
     return [stat.rpartition(")")[2].split()[0] for stat in of_each_thread(pid, "stat").values()]
 
 
-def wait_in(process, function):
+def wait_in(process, function, pid=None):
     tell(process, "")
-    wait_until(lambda: any(function in stack for stack in of_each_thread(process.pid, "stack").values()), 60, function)
+    wait_until(lambda: any(function in stack for stack in of_each_thread(pid or process.pid, "stack").values()),
+               60, function)
+
+
+def mount_disk():
+    execute(["sh", "-ec", "mkfs.ext4 -q -E nodiscard -O ^has_journal /dev/vda 1M;"
+                          "mount /dev/vda /mnt; truncate --size=4K /mnt/file"])
 
 
 def is_served(forker):
@@ -27,8 +34,7 @@ def is_served(forker):
 
 
 def test_stuck_processes_hold_up_no_fork_command_or_restart(make_rig):
-    execute(["sh", "-ec", "mkfs.ext4 -q -E nodiscard -O ^has_journal /dev/vda 1M;"
-                          "mount /dev/vda /mnt; truncate --size=4K /mnt/file"])
+    mount_disk()
     rig = make_rig(donors=2, cache="32M")
     forker = shell(rig, "forker")
     stuck = [CLIENTS / "stuck", "/mnt/file"]
@@ -58,3 +64,30 @@ def test_stuck_processes_hold_up_no_fork_command_or_restart(make_rig):
     finally:
         execute(["fsfreeze", "--unfreeze", "/mnt"])
     assert next_line(writing) == ask(idle, "") == "right"
+
+
+def test_a_worker_that_is_stuck_with_its_partitions_lock_silences_neither_status_nor_the_watchdog(make_rig):
+    mount_disk()
+    rig = make_rig(donors=2, cache="32M")
+    rig._stop_sampling()  # The guest is too slow for that.
+    with ServiceManager(rig.memory / "notify") as manager:
+        rig.wrap("host0", manager.prefix)
+        rig.kill("host0")
+        assert start_host(rig) is None
+        parent = rig.start([CLIENTS / "stuck", "/mnt/file", "in a child"], name="stuck")
+        assert next_line(parent) == "ready"
+        child = int(Path(f"/proc/{parent.pid}/task/{parent.pid}/children").read_text())
+        execute(["fsfreeze", "--freeze", "/mnt"])
+        try:
+            wait_in(parent, "page_mkwrite", child)
+            wait_in(parent, "mprotect", child)
+            wait_in(parent, "mwriteprotect", rig.pid("host0"))
+            wait_until(lambda: child in [each["pid"] for each in rig.node("host0").get("partitions", [])
+                                         if each["single_copy_bytes"] and not each["donor_sets"]],
+                       what="status to list it, and to count none of its copies")
+            reports = manager.watchdog_reports
+            wait_until(lambda: manager.watchdog_reports > reports, what="a report to the watchdog")
+        finally:
+            execute(["fsfreeze", "--unfreeze", "/mnt"])
+        assert next_line(parent) == "right"
+        rig.await_health()
