@@ -19,6 +19,7 @@ namespace {
 constexpr Duration kByteAt20Mbit = 400ns;
 
 struct FakeDonor {
+  Address listens_at;
   uint32_t capacity = 48;
   uint32_t committed = 0;  // By other hosts.
   uint64_t rescued_ticket = 0;
@@ -72,6 +73,7 @@ class FleetTest : public testing::Test, Sender {
       const Name name = Name::from(std::to_string(to.port));
       reply.put(wire::DonorInfo{.name = name,
                                 .failure_domain = name,
+                                .listens_at = donor.listens_at,
                                 .identity = to.port + 1,
                                 .capacity_extents = donor.capacity,
                                 .configured_extents = 48,
@@ -170,6 +172,17 @@ TEST_F(FleetTest, ADonorThatDiesShortOfMemoryHoldsTheCeilingDownNoLonger) {
   EXPECT_LT(ceiling_after(1s), 0.05);
   donors_[0].alive = false;
   EXPECT_NEAR(ceiling_after(12s), 2.0 / 3, 0.01);
+}
+
+TEST_F(FleetTest, ADonorIsCalledAtTheAddressThatItAnnouncesOnceItAnswersThere) {
+  const Address own = donors_[1].listens_at = {2, 1};
+  for (const Address further : {own, Address{3, 1}}) {
+    run_for(1s);
+    fleet_.discovery.add_seed(further);
+    run_for(1s);
+    EXPECT_EQ(fleet_.view()[1].address, own);
+    EXPECT_EQ(std::ranges::count_if(fleet_.view(), &DonorView::up), 3);
+  }
 }
 
 TEST_F(FleetTest, AnAllocationGoesAroundAFirewalledDonorBeforeAnyVerdict) {

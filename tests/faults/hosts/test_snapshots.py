@@ -1,7 +1,5 @@
 """A running host's memory is saved, and runs a second time."""
 
-import pytest
-
 from hosts.saved_machine import PATIENCE, SavedMachine, make_network
 from local_cluster import wait_until
 from rig import Rig

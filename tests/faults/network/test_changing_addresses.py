@@ -1,7 +1,5 @@
 """Networks on which a node is seen at more than one address."""
 
-import pytest
-
 from actors import Actor
 from fleets import assert_repaired, holds_within, lose, problems
 from local_cluster import execute, wait_until
