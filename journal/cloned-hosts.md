@@ -26,7 +26,24 @@ Our first version did stop one. It named each history by the hash that tables us
 
 The daemon marks its state before it exits. Otherwise its successor would have a higher incarnation, and displace the first run.
 
-If both runs go on from the same instant, each can be ahead at another donor, and both stop. [Restarts can hide the second run](bugs/restarted-donors-serve-a-snapshot.md).
+If both runs go on from the same instant, each can be ahead at another donor, and both stop.
+
+## Through restarts
+
+At first [a restart of either end hid the second run](bugs/restarted-donors-serve-a-snapshot.md). Both ends now save their half. A false verdict stops a host's programs, so what a donor saves must never be ahead of the truth, and what a host saves never behind it.
+
+| Option for the donor | Outcome |
+|---|---|
+| Save four times a second | A kill would forget steps whose writes are in the store |
+| Change the record in place | The step and its check word are two stores, and a kill between them would cost the record |
+| A file beside the store | It would not move or end with the store |
+| **Write the host's record anew for each step** | Chosen. It takes only a reader's lock of the catalog, so no read waits |
+
+An old store only knows less, so its backups need no care. But the count of answers has 32 bits, and a backup can be older than one turn of it. So all answers between two steps now count as one, and two steps that are 2^31 apart are not compared.
+
+A restored backup of the host's state has old counts, just as a snapshot has. The uptime does not tell them apart, since a snapshot's catches up. The file's ctime does: no tool can restore it, a snapshot takes it along, and the daemon's stores through its mapping leave it alone. So a daemon records it, and its successor begins new histories if it has changed.
+
+**What is left.** A snapshot passes if its state file is also copied, touched or restored, or a daemon of 0.6.0 runs on it, before it meets a donor. So it does at a donor of 0.6.0, and at one that is empty, which has no page to spoil.
 
 ## Nonces
 

@@ -29,7 +29,7 @@ A forged page is overwritten with the right one under the same version, which se
 
 ## What a liar can still hide
 
-- **Pages that nobody reads.** A check tells only what the donor answered at that moment, and it can change or drop the page straight after. So no amount of reading proves a later state, and a liar is a failed donor whose failure nobody has seen. If the other holder then dies, that is a second failure.
+- **Pages that nobody reads,** until [their turn in a slow round](bugs/unread-forgery-counts-as-a-copy.md). A check tells only what the donor answered at that moment, and it can change or drop the page straight after. So no amount of reading proves a later state, and a liar is a failed donor whose failure nobody has seen. If the other holder then dies, that is a second failure.
   The same holds for a child that is forked while the other holder is away, which the simulator found in 2 of 150 seeds. Its scenario now forks only before the forgery.
 
 In no case is a wrong byte accepted. A page with no right copy at first made its reader wait, because a bad link looked the same. It is [now called lost](bugs/forged-last-copy-makes-a-read-wait.md), and [a new daemon knows what the last had found](bugs/new-daemon-forgets-a-forger.md).

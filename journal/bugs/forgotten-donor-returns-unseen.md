@@ -8,6 +8,8 @@
 
 **Fix.** The host lists those apart. Status shows the donor as down, and `forget` with its address removes it.
 
-**Cost.** The operator must still repeat `forget`, as its message says.
+A daemon that has been told to forget a donor also ignores hearsay of that store. It calls the address once a second, and takes the donor back only if it answers.
 
-**Tests.** `test_a_donor_that_a_host_knows_only_by_hearsay_can_be_forgotten`, in `tests/faults/reports/test_forgetting.py`.
+**Still open.** A daemon that starts later knows nothing of the command, so the operator must still repeat it, as its message says. The list of members cannot stand in, because it marks the old address of a twin as forgotten too, and no loss may be declared without that one.
+
+**Tests.** `test_a_donor_that_a_host_knows_only_by_hearsay_can_be_forgotten` and `test_a_forgotten_donor_comes_back_only_by_answering`, in `tests/faults/reports/test_forgetting.py`.

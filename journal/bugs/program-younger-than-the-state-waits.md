@@ -8,6 +8,7 @@
 An earlier attempt stopped because a process that was attaching when the daemon died looked the same. So a channel now names its evictor only once the record is saved and the process is served.
 
 **Rejected.** Refusing to start: a program can write to its channel, so any user could keep every other's programs waiting.
+Keeping a second page table in each process: its key would then be in the program's memory, and every write-back would store twice, to survive an operator's deleting the first.
 
 **Cost.** The program is killed even if its record still exists elsewhere.
 

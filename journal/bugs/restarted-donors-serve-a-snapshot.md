@@ -1,13 +1,14 @@
-# Donors that have all restarted serve a snapshot
+# Donors that had all restarted served a snapshot
 
-**Found** by a model, in its own [fix for cloned hosts](../cloned-hosts.md). Open.
+**Found** by a model, in its own [fix for cloned hosts](../cloned-hosts.md).
 
-A running host's memory is saved, and the host runs on and stops. Every donor then restarts with its store, and the snapshot is run. The donors take it for the host, and take its writes, where they should have it stop. Donors of 0.6.0 do so without a restart. By reading, so does any donor if the snapshot's daemon restarts before it has reached one, and that daemon can displace the first.
+**How it showed.** A running host's memory was saved, and the host ran on and stopped. Every donor then restarted with its store, and the snapshot was run. The donors took it for the host. So did any donor if the snapshot's daemon restarted before it had reached one.
+The two runs could then destroy each other's pages or, by reading, rarely read them.
 
-Pages that the first run has rewritten no longer open, so accesses to them wait or fail. By reading, a wrong byte needs both runs to give one page the same version, and the reader to meet the other run's copy. Nothing is given away to somebody who watches the network.
+**Cause.** A donor kept a host's history only in its memory, and each host daemon began a new one.
 
-**Cause.** A donor keeps a host's history only in its memory, and each host daemon begins a new one.
+**Fix.** Before a donor serves a step, it writes that into the host's record in its store. The host keeps its counts in its state, and the next daemon goes on from them. [The decision](../cloned-hosts.md#through-restarts) says how backups stay usable, and what is left.
 
-**Not tried.** Saving the latest step in the store's record of the host, and the counts in the host's state. That must leave a restored backup of either usable.
+**Cost.** A lock and a record of 256 bytes for each bulk or control request, and 24 KiB of state. Speed was not measured.
 
-**Test.** `test_a_second_run_stops_though_every_donor_has_restarted` in `tests/faults/hosts/test_snapshots.py`, which is expected to fail.
+**Tests.** `test_a_second_run_stops_though_every_donor_has_restarted` and `…_though_its_daemon_restarts_before_it_reaches_a_donor` in `tests/faults/hosts/test_snapshots.py`, on a QEMU guest, and `src/net/history_test.cpp`. `tests/faults/hosts/test_no_false_clones.py` tries to get a false verdict.

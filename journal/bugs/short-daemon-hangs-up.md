@@ -9,4 +9,6 @@ We first suspected the kernel, and a descriptor that was closed twice. Catching 
 
 **Fix.** Such a thread now ends before it takes a caller. On a quiet machine `test_a_daemon_starts_no_thread_in_the_last_of_its_address_space` failed 6 of 59 times before, and 0 of 200 after. The test is unchanged.
 
-**Still open.** The daemon's other threads make no such check. In one run of 100, with the rejected fix, the daemon ended. We did not trace that.
+In one run of 100, with the rejected fix, the daemon ended. We did not trace that. Its workers and side threads now make the same check, for which no test could be made to fail.
+
+**Still open,** by reading. A donor's further threads make none. Their starter answers heartbeats, and should not wait for them.

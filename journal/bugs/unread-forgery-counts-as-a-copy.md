@@ -8,6 +8,9 @@
 
 **Fix.** The host [reads copies back](../reading-back.md), and mends them in place. That entry also says what a lying donor can still hide, and why.
 
-**Still open.** A forgery counts until its host reads one. Reading every copy back after a donor's restart would pass 1.5 TiB through its link, about nine minutes at 25 Gbit/s, and prove nothing: whoever can write the store can do so again afterwards. It was not built. `test_a_forgery_that_nobody_has_read_is_no_reason_to_let_the_other_copy_go` is expected to fail.
+**Narrowed.** A forgery in pages that no program read still counted for good. Each process's extents are now read back in turn, in a day and a half. That is as long as plain damage can hide from the scrub of a donor of 2 TiB. With 80 TiB of copies on 40 donors and 300 hosts, it comes to 17 MB/s for each donor and 2 MB/s for each host, by arithmetic.
 
-**Tests,** in `tests/faults/stores/test_forged_pages.py`, and the simulator's seeds from 2,000,000,000.
+**No fix is complete.** Take any check that ends with "this copy is good". A donor can answer it truly, and change the page a moment later. The host has then seen just what it would have seen of an honest donor, so it must either count both copies or neither.
+For that reason we did not add a reading after each restart of a donor, whole or by sample. It would pass up to 1.5 TiB through the link, about nine minutes, and catch only a forger who chose that moment. `--copies 3` survives one liar and one failure.
+
+**Tests,** in `tests/faults/stores/test_forged_pages.py`, and the simulator's seeds from 2,000,000,000. `test_a_forgery_that_nobody_has_read_is_no_reason_to_let_the_other_copy_go` is expected to fail.
