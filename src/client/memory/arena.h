@@ -80,6 +80,7 @@ class Arena {
   // which they do are replaced at once.
   [[nodiscard]] bool prepare_to_take_back(PageRange pages, int protection) const;
 
+  [[nodiscard]] Mutex& mutex() const { return host_.mutex; }
   // See Commitment.
   farfence_error take_room(PageRange pages) { return commitment_.take_room(pages); }
   farfence_error keep_room(PageRange pages) { return commitment_.keep_room(pages); }

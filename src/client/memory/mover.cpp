@@ -35,8 +35,12 @@ bool copy_unless_zeros(uintptr_t from, uintptr_t to) {
 
 }  // namespace
 
-Mover::Mover(Arena& arena, PageRange source)
-    : arena_(arena), source_(source), writes_(arena.hold_writes(source)), vacated_(arena.hold_access({})) {}
+Mover::Mover(Arena& arena, PageRange source, const LongMove& whole)
+    : arena_(arena),
+      whole_(whole),
+      source_(source),
+      writes_(arena.hold_writes(source)),
+      vacated_(arena.hold_access({})) {}
 
 Mover::~Mover() { sys(SYS_madvise, buffer.data(), buffer.size(), MADV_DONTNEED); }
 
@@ -131,6 +135,7 @@ long Mover::carry_first(PageRange run, Page to, Users users) {
   constexpr uint32_t kWorthMoving = 16;
   constexpr int kTries = 20;
   constexpr timespec kPause{.tv_sec = 0, .tv_nsec = 1'000'000};
+  whole_.let_others_in();
   run.count = std::min(run.count, first_page_of(extent_of(to) + 1) - to);
   if (arena_.is_resident({run.first, std::min(run.count, kWorthMoving)})) {
     if (const uint32_t moved = move(run, to, users)) return moved;

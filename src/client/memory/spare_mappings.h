@@ -10,7 +10,7 @@
 
 namespace farfence::client {
 
-// While it lives, other threads' calls on local memory wait, so that they cannot use up the mappings that are
+// While it lives, other threads' calls on local memory wait if they could use up the mappings that are
 // left. Used under the host link's mutex.
 class SpareMappings {
  public:
@@ -18,24 +18,18 @@ class SpareMappings {
   ~SpareMappings() { --keepers_; }
   SpareMappings(const SpareMappings&) = delete;
 
-  // Whether there are enough for any move. It tries them, by splitting some pages of the library's own.
-  static bool suffice() {
-    const size_t pairs = kPairsForMove + std::min(local_calls_.load(), kMostLocalCalls);
-    bool split = true;
-    for (size_t pair = 0; pair < pairs && split; ++pair)
-      split = sys(SYS_madvise, &pages_[bytes_of((2 * pair) + 1)], kPageBytes, MADV_RANDOM) == 0;
-    sys(SYS_madvise, pages_.data(), pages_.size(), MADV_NORMAL);
-    return split;
-  }
+  static constexpr size_t kMostBytesBeside = 64 * kExtentBytes;
+
+  // Whether there are enough for any move.
+  static bool suffice() { return can_split(kPairsForMove + std::min(local_calls_.load(), kMostLocalCalls)); }
+  // And also for a call on kMostBytesBeside, which may split each extent off.
+  static bool are_ample() { return can_split(kPairsForMove + kMostLocalCalls); }
 
   // For a call that may add two mappings, and is made without that mutex since it may block for long. For the
   // same reason a move does not wait for one that is under way, but leaves room for it.
   static long call_beside(Mutex& mutex, long number, const Arguments& arguments) {
     ++local_calls_;
-    if (keepers_ != 0) {
-      mutex.lock();
-      mutex.unlock();
-    }
+    if (keepers_ != 0) mutex.lock_or_borrow(suffice).unlock();
     const long result = own_system_call(number, arguments);
     --local_calls_;
     return result;
@@ -47,6 +41,15 @@ class SpareMappings {
   // A fork, or a handler that jumps away, can leave the count too high.
   static constexpr size_t kMostLocalCalls = 64;
   static constexpr size_t kPages = (2 * (kPairsForMove + kMostLocalCalls)) + 1;
+
+  // Tries them on some pages of the library's own.
+  static bool can_split(size_t pairs) {
+    bool split = true;
+    for (size_t pair = 0; pair < pairs && split; ++pair)
+      split = sys(SYS_madvise, &pages_[bytes_of((2 * pair) + 1)], kPageBytes, MADV_RANDOM) == 0;
+    sys(SYS_madvise, pages_.data(), pages_.size(), MADV_NORMAL);
+    return split;
+  }
 
   alignas(kPageBytes) static inline constinit std::array<std::byte, bytes_of(kPages)> pages_{};
   static inline constinit std::atomic<size_t> keepers_ = 0;

@@ -5,6 +5,8 @@ namespace {
 
 // Most holders make one short system call, and a sleep costs several times that.
 constexpr uint64_t kSpinMicroseconds = 30;
+constexpr uint64_t kBeforeAll =
+    1;  // A lender, or one who has waited out a loan, counts as waiting since then.
 
 bool has_handler(int signal) {
   SignalAction action;
@@ -32,24 +34,25 @@ uint64_t unhandled_requests_to_end() {
   return unhandled;
 }
 
-void Mutex::lock() {
-  const uint64_t mask = change_signal_mask(SIG_BLOCK, ~harmless_signals());
-  const auto take = [&] {
-    uint32_t expected = unheld;
-    return state_ == unheld && eldest_ == 0 && state_.compare_exchange_strong(expected, held);
-  };
-  bool taken = take();
-  if (!taken) {
-    for (const SpinBudget spin(kSpinMicroseconds); !taken && spin.pause();) taken = take();
-  }
-  if (!taken) wait_for_turn(mask);
-  holders_mask_ = mask;
+bool Mutex::try_to_take() {
+  uint32_t expected = unheld;
+  return state_ == unheld && eldest_ == 0 && state_.compare_exchange_strong(expected, held);
 }
 
-void Mutex::wait_for_turn(uint64_t mask) {
+void Mutex::take() {
+  const uint64_t mask = change_signal_mask(SIG_BLOCK, ~harmless_signals());
+  bool taken = try_to_take();
+  if (!taken) {
+    for (const SpinBudget spin(kSpinMicroseconds); !taken && spin.pause();) taken = try_to_take();
+  }
+  if (!taken) wait_for_turn(mask, __rdtsc());
+  holders_mask_ = mask;
+  if (is_on_offer_ != 0) publish(is_on_offer_, 0);
+}
+
+void Mutex::wait_for_turn(uint64_t mask, uint64_t began) {
   constexpr uint64_t kLongWait = 50'000 * kTicksPerMicrosecond;
   constexpr timespec kTimeToTakeTurn{.tv_nsec = 5'000'000};
-  const uint64_t began = __rdtsc();
   for (;;) {
     uint64_t eldest = eldest_;
     const bool is_younger = eldest != 0 && eldest < began;
@@ -67,10 +70,44 @@ void Mutex::wait_for_turn(uint64_t mask) {
   eldest_.compare_exchange_strong(own, 0);
 }
 
+void Mutex::release() {
+  if (state_.exchange(unheld) == contended) wake(state_, eldest_ != 0 ? INT_MAX : 1);
+}
+
 void Mutex::unlock() {
   const uint64_t mask = holders_mask_;
-  if (state_.exchange(unheld) == contended) wake(state_, eldest_ != 0 ? INT_MAX : 1);
+  release();
   change_signal_mask(SIG_SETMASK, mask);
+}
+
+void Mutex::lend() {
+  constexpr timespec kTimeToBorrow{.tv_nsec = 10'000'000};
+  if (state_ != contended) return;
+  const uint64_t mask = holders_mask_;
+  if (loan_ == none) loan_ = lent;
+  is_on_offer_ = 1;
+  release();
+  sleep_while(is_on_offer_, 1, &kTimeToBorrow);
+  if (!try_to_take()) wait_for_turn(mask, kBeforeAll);
+  is_on_offer_ = 0;
+  holders_mask_ = mask;
+}
+
+void Mutex::stop_lending() {
+  if (loan_.exchange(none) != awaited) return;
+  eldest_ = kBeforeAll;
+  wake(loan_, INT_MAX);
+}
+
+void Mutex::outwait_loan() {
+  const uint64_t mask = holders_mask_;
+  loan_ = awaited;
+  release();
+  while (loan_ == awaited) {
+    if (!sleep_while(loan_, awaited, &kPatience)) admit_unhandled(mask);
+  }
+  wait_for_turn(mask, kBeforeAll);
+  holders_mask_ = mask;
 }
 
 void Mutex::admit_unhandled_signals() const { admit_unhandled(holders_mask_); }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <csignal>
+#include <mutex>
 
 #include "client/os/kernel.h"
 
@@ -23,8 +24,22 @@ inline constinit SignalChoice harmless_signals = [] { return uint64_t{0}; };
 // a handler may call mmap or fork, or jump away.
 class Mutex {
  public:
-  void lock();
+  void lock() {
+    lock_or_borrow([] { return false; }).release();
+  }
   void unlock();
+
+  // For a holder that is between two steps: lets in those who wait to borrow it. Others go on waiting.
+  void lend();
+  // Before such a holder unlocks.
+  void stop_lending();
+  [[nodiscard]] bool is_lent() const { return loan_ != none; }
+  // `may_borrow` is asked under the mutex, and only if that is lent.
+  [[nodiscard]] std::unique_lock<Mutex> lock_or_borrow(auto may_borrow) {
+    take();
+    while (is_lent() && !may_borrow()) outwait_loan();
+    return {*this, std::adopt_lock};
+  }
 
   // For a holder that may wait long: lets in the signals that have no handler, so that Ctrl-C still works.
   void admit_unhandled_signals() const;
@@ -33,12 +48,19 @@ class Mutex {
 
  private:
   enum State : uint32_t { unheld, held, contended };
+  enum Loan : uint32_t { none, lent, awaited };
 
-  void wait_for_turn(uint64_t mask);
+  bool try_to_take();
+  void take();
+  void release();
+  void wait_for_turn(uint64_t mask, uint64_t began);
+  void outwait_loan();
 
   // When the thread that has waited longest began to, if that is long ago. Others let it go first.
   std::atomic<uint64_t> eldest_ = 0;
   Word state_ = unheld;
+  Word loan_ = none;
+  Word is_on_offer_ = 0;  // The lender waits for somebody to take it.
   uint64_t holders_mask_ = 0;
 };
 

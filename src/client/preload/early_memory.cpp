@@ -136,7 +136,7 @@ long EarlyMemory::map(const Arguments& arguments) {
 
 std::optional<long> EarlyMemory::follow(Attachment& attachment, const SystemCall& call) {
   if (mapped_bytes_ == 0 || !is_changed_by(call)) return std::nullopt;
-  const std::lock_guard lock(attachment.host.mutex);
+  const auto lock = attachment.host.mutex.lock_or_borrow([&] { return call.number != SYS_mremap; });
   const auto [address, bytes, new_bytes, flags, fifth, sixth] = call.arguments;
   if (call.number != SYS_mremap || static_cast<int>(flags) != MREMAP_MAYMOVE || !is_plain(address, bytes) ||
       new_bytes <= in_whole_pages(bytes)) {

@@ -123,10 +123,7 @@ std::optional<long> serve(Attachment& attachment, SystemCall& call) {
 
   if (const std::optional<long> moved = early_memory.follow(attachment, call)) return moved;
   if (call.number == SYS_mmap) return place_mapping(attachment, call, early_memory);
-  if (call.number == SYS_brk) {
-    const std::lock_guard lock(attachment.host.mutex);
-    return program_break.move(attachment, call.arguments[0]);
-  }
+  if (call.number == SYS_brk) return program_break.move(attachment, call.arguments[0]);
   if (call.number == SYS_mprotect && grows_thread_heap(attachment.arena, call))
     return grow_thread_heap(attachment, call.arguments[0], call.arguments[1]);
   if (call.number == SYS_madvise && zeroed_purges.serve(attachment, call)) return 0;

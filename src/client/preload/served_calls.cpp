@@ -9,7 +9,7 @@
 #include <mutex>
 
 #include "client/evictor/last_thread.h"
-#include "client/memory/spare_mappings.h"
+#include "client/memory/long_move.h"
 #include "client/preload/diverted_calls.h"
 #include "client/preload/exec.h"
 #include "client/preload/fork.h"
@@ -65,7 +65,8 @@ long handle_mmap(Attachment& attachment, const SystemCall& call) {
       !attachment.calls.would_place_far(protection, flags)) {
     return SpareMappings::call_beside(attachment.host.mutex, SYS_mmap, call.arguments);
   }
-  const std::lock_guard lock(attachment.host.mutex);
+  const auto lock = (flags & MAP_LOCKED) == 0 ? LongMove::lock_beside(attachment.arena, address, bytes)
+                                              : std::unique_lock(attachment.host.mutex);
   if ((flags & MAP_LOCKED) != 0 || has_foreign_pages(attachment.arena, address, bytes))
     stay_killable(attachment);
   return attachment.calls.mmap(address, bytes, protection, flags, fd, offset);
@@ -80,7 +81,10 @@ long handle_range_call(Attachment& attachment, const SystemCall& call) {
   if (call.number == SYS_madvise && third == MADV_DONTNEED &&
       attachment.arena.is_plainly_empty(address, bytes))
     return 0;
-  const std::lock_guard lock(attachment.host.mutex);
+  const bool is_plain =
+      call.number == SYS_munmap || call.number == SYS_mprotect || call.number == SYS_madvise;
+  const auto lock = is_plain ? LongMove::lock_beside(attachment.arena, address, bytes)
+                             : std::unique_lock(attachment.host.mutex);
   if (may_wait_for_pages(call)) stay_killable(attachment);
   MemoryCalls& calls = attachment.calls;
   const auto option = static_cast<int>(third);

@@ -58,7 +58,8 @@ bool ZeroedPurges::serve(Attachment& attachment, const SystemCall& call) {
 }
 
 bool ZeroedPurges::admit(Attachment& attachment, PageRange pages, uint32_t newcomers, uint32_t allowance) {
-  const std::lock_guard lock(attachment.host.mutex);
+  const auto lock = attachment.host.mutex.lock_or_borrow([] { return true; });
+  if (attachment.host.mutex.is_lent()) return false;  // The lender may hold pages that this would read.
   if (counted_ == nullptr) counted_ = make_page_bits();
   if (counted_ == nullptr) return false;
   // An idle page is read to its end, so few are looked at.

@@ -26,10 +26,16 @@ def test_other_threads_allocate_while_a_fork_moves_copies(make_rig):
     assert_no_stall([service], 0, "an allocation")
 
 
-@pytest.mark.known_bug("long-calls-hold-up-other-threads", shows="an allocation waited", depends_on_timing=True)
 def test_other_threads_allocate_during_an_mremap(make_rig):
-    job = Actor(make_rig(link="250Mbit"), "job", "fill 32", ALLOCATE, "move", limit="4M")
+    job = Actor(make_rig(link="250Mbit"), "job", "fill 32", ALLOCATE, "move", "read", limit="4M")
     assert_no_stall([job], 0, "an allocation")
+
+
+@pytest.mark.known_bug("long-calls-hold-up-other-threads", shows="a small mremap waited", depends_on_timing=True)
+def test_a_small_mremap_overtakes_a_large_one(make_rig):
+    job = Actor(make_rig(link="250Mbit"), "job", "fill 32", "thread; repeat; borrow 1 1; sleep 10000", "move",
+                limit="4M")
+    assert_no_stall([job], 0, "a small mremap")
 
 
 @pytest.mark.known_bug("resumed-fork-holds-writes", shows="a write waited", depends_on_timing=True)

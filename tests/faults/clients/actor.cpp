@@ -113,9 +113,10 @@ long leak(long /*unused*/, long /*unused*/) {
   return 0;
 }
 
-long borrow(long mib, long /*unused*/) {
+long borrow(long mib, long moves) {
   Area loan;
-  const long result = loan.map(mib);
+  long result = loan.map(mib);
+  while (result == 0 && moves-- > 0) result = loan.move();
   return result < 0 ? result : loan.unmap();
 }
 
@@ -227,7 +228,7 @@ constexpr Verb kVerbs[] = {
     {"free-former-at-sigbus", free_at_sigbus},  // MICROSECONDS that the handler takes
     // Other memory.
     {"take", [](long mib, long) { return Area().map(mib); }},
-    {"borrow", borrow},        // MIB, which it maps and unmaps
+    {"borrow", borrow},        // MIB MOVES. It maps, moves and unmaps them.
     {"hoard", hoard},          // MIB at most. It answers what it got before it was refused.
     {"leak", leak},            // Fills much local memory.
     {"load", load_from_file},  // MIB of new memory, or with 0 the area. The kernel writes it.

@@ -103,6 +103,29 @@ TEST_P(OneStep, MremapReplacesATable) {
   });
 }
 
+TEST_P(OneStep, OtherCallsGoOnBesideALongMremap) {
+  constexpr size_t kBytes = 24 << 20;
+  const Bytes live = stamped(map(kBytes), 1);
+  const Reader reader(live);
+  const auto churn = [](bool moves) {
+    return repeating([moves] {
+      Bytes own = stamped(map(8 * kPage), 1000);
+      if (moves) {
+        const Bytes former = std::exchange(own, map(8 * kPage));
+        move_over(former, own);
+      }
+      protect(own, PROT_READ);
+      EXPECT_EQ(first_word(own, 7).load(), 1000);
+      must(munmap(own.data(), own.size()));
+    });
+  };
+  const std::array others{churn(false), churn(false), churn(true)};
+  in_rounds(5, [&](uint64_t round) {
+    move_over(stamped(map(kBytes), round), live);
+    for (size_t page = 0; page < page_count(live); ++page) ASSERT_EQ(first_word(live, page).load(), round);
+  });
+}
+
 TEST_P(OneStep, MremapReplacesALocalTable) {
   const Bytes live = stamped(map(kTableBytes, kReadWrite, MAP_32BIT), 1);
   const Reader reader(live);
