@@ -96,6 +96,19 @@ TEST_F(PartitionTest, ACopyMovesIfItsDonorHasNoRoomForAWrite) {
   EXPECT_EQ(replicas_.map.leaving(0), item.copy);
 }
 
+TEST_F(PartitionTest, AWriteThatIsOnlyGuessedTakesNoRoom) {
+  const Page page = first_page_of(kExtents);
+  channel_.on_touch.set(kExtents, true);
+  channel_.writable.set(page, true);
+  Partition partition(parts_, {{{.pages = {page, 1}}}}, false, now_);
+  for (const bool nudged : {true, false}) {
+    partition.serve({{Fault{.page = page, .write = true, .protection = true, .nudged = nudged}}}, lane_,
+                    now_);
+    for (const Duration later : {0ms, 10ms}) partition.maintain(lane_, now_ + later);
+    EXPECT_EQ(replicas_.map.open_extents().contains(kExtents), !nudged);
+  }
+}
+
 TEST_F(PartitionTest, OnlyAnUnchangedExtentStaysSharedForAnEarlierDaemon) {
   auto& extents = replicas_.record.extents;
   extents[0].shared_since = extents[1].shared_since = 1;

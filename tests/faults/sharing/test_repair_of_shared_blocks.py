@@ -5,7 +5,7 @@ import signal
 
 import store
 from actors import BLOCK, FLUSH, Actor, Service
-from fleets import assert_dwindles, assert_repaired, assert_shrinks_unless_refused, await_memory, holds_within, loads
+from fleets import assert_dwindles, assert_repaired, await_memory, holds_within, loads
 from fleets import lose, mib_of, reboot_slowly, slow_down_donors
 from runs import start_host
 
@@ -59,7 +59,7 @@ def test_mending_a_few_inherited_pages_takes_no_room(make_rig):
 
 def test_a_pool_takes_no_more_room_though_the_host_daemon_restarts_during_its_repair(make_rig):
     rig = make_rig()
-    pool(rig, 24, 10, stride=1)
+    pool(rig, 48, 5, stride=1)
     slow_down_donors(rig, "200Mbit")
     before = sum(loads(rig).values())
     lose(rig, "donor0")
@@ -92,16 +92,17 @@ def test_the_blocks_of_a_program_that_tried_to_fork_make_way_for_a_repair(make_r
     assert_repaired(rig)
 
 
-def test_a_donor_with_shared_blocks_shrinks(make_rig):
+def test_a_donor_shrinks_beside_a_parent_and_its_child(make_rig):
     rig = make_rig(donors=4, donor_mib=256)
-    parent = pool(rig, 128, 1)
-    assert_shrinks_unless_refused(rig, "donor0", 16)
+    parent = pool(rig, 96, 1)
+    rig.cli("resize", "donor0", "16M", "--no-wait")
+    assert_dwindles(lambda: loads(rig)["donor0"] - 16, "have yet to leave")
     parent.do("read")
 
 
 def test_a_pool_counts_for_no_more_room_while_its_host_is_down(make_rig):
     rig = make_rig(donors=5, hosts=2, donor_mib=192)
-    pool(rig, 8, 14)
+    assert pool(rig, 48, 4).ask("child 10") != "no answer"  # It may be refused some.
     assert rig.await_two_copies()["repairable_loss"] != "nothing"
     rig.kill("host0", signal_number=signal.SIGTERM)
     assert rig.status_of_all_donors()["repairable_loss"] != "nothing", "the room seems to have gone"
