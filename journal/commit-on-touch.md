@@ -1,5 +1,7 @@
 # Room for what is written
 
+Forked processes [no longer share room](room-for-children.md). What this entry says of that describes 0.6.0.
+
 ## The problem
 
 The fleet backs 2.8 GiB for each process, and room was taken for every mapped byte. On ten cores, `import pandas` wrote 38 MiB and committed 1.3 GiB. With an array of 512 MiB and eight idle workers it committed 16 GiB. Kuzu maps 8 TiB, and did not start.

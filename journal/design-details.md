@@ -221,8 +221,7 @@ A file or other local mapping at far addresses is *foreign*. The channel marks i
 
 ### Shared extents
 
-At a `fork`, a marked extent with no dirty page becomes *shared*. Its copies and their clones turn *read-only*, and a donor counts one slot for all read-only copies of a body. Either side must *part* before it writes, by asking those donors for a slot. A copy whose donor has none moves.
-When a shared extent needs a new copy, one relative has it filled. The others clone that one, and sync their clones like any new copy. A donor does the same with [rescues](../docs/architecture.md#rescue), by their digests.
+Only a host of 0.6.0 asks for *read-only* clones, of which a donor counts one slot for each body. A donor's [rescues](../docs/architecture.md#rescue) keep them so, by their digests. A later host [treats them like any copies](room-for-children.md#blocks-that-060-left-shared).
 
 ### Frees and losses
 

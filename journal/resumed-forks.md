@@ -48,4 +48,4 @@ The runs alternated, at a load of about 100 on 32 cores, so they show little mor
 
 After a daemon's death those writes also wait for the second snapshot, and so for the audit of the parent's copies. Each fork has one more call, and a resumed child starts without its clean pages.
 
-By reading, a fork would hang if it had to wait for one of the program's own threads that first writes to such a page. That takes a thread which handles fork events of the program's own userfaultfd, or supervises the child's system calls. It was not staged.
+By reading, a fork would hang if it had to wait for one of the program's own threads that first writes to such a page. That takes a thread which handles fork events of the program's own userfaultfd, or supervises the child's system calls. The hold now [yields to such a supervisor](bugs/fork-hangs-under-own-supervisor.md). The other case was not staged.

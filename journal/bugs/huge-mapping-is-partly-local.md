@@ -6,4 +6,6 @@
 
 **Cause,** known from [the design](../commit-on-touch.md). A process has 256 GiB of far addresses. A longer mapping is placed across their end.
 
+**Not fixed.** Refusing such mappings would stop Kuzu, and making their ends inaccessible would crash programs that work today. Paging them needs a table between addresses and extents, in the library and the daemon alike, which a daemon of 0.6.0 could not take over. None of these was built.
+
 **Test,** expected to fail: `test_the_end_of_a_huge_mapping_is_limited_too` in `tests/faults/sharing/test_refused_writes.py`.

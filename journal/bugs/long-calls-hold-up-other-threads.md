@@ -1,12 +1,19 @@
-# A long `mremap` or `fork` holds up other threads' allocations (open)
+# A long `mremap` or `fork` holds up other threads' allocations (partly open)
 
 **Found by** a model, in 0.6.0.
 
 **How it shows.** Over links of 1 Gbit/s, a thrashing job's `mremap` of 40 MiB took 2 to 3 s. [Among faults](../check-0.6-miss-path.md) it took longer still. The first `fork` of a service that fills over half of its two donors took 2.9 s, in a fleet that was 14% full. Each time, another thread's small `mmap` waited as long.
 
-**Cause,** read from the code and not confirmed. Both hold the client's one mutex. `Mover` fetches, copies and writes back every page, 128 at a time. `Calls::begin_fork` [gives its locks up](fork-holds-up-allocations.md) while it waits for a repair, but not while `CloneRoom` moves copies, or until a dead donor is found silent.
+**Cause,** read from the code. Both hold the client's one mutex. `Mover` fetches, copies and writes back every page, 128 at a time. `Calls::begin_fork` [gives its locks up](fork-holds-up-allocations.md) while it waits for a repair, but not while `CloneRoom` moves copies, or until a dead donor is found silent.
 
-**Tests,** expected to fail:
+**Fix.** A fork's moves now go on between its calls to the daemon, as its wait for repairs does, so it holds no lock meanwhile.
 
-- `test_other_threads_allocate_while_a_fork_moves_copies` in `tests/faults/calls/test_stalls_in_long_calls.py`
-- `test_other_threads_allocate_during_an_mremap` in `tests/faults/calls/test_stalls_in_long_calls.py`
+After 20 ms an `mremap` *lends* the mutex between its steps. It lets in `mmap`, `munmap`, `mprotect`, `madvise` and `brk` of up to 256 MiB, if they touch none of its ranges and the process has mappings to spare. Each waits for one step of 128 pages, and makes about 70 more system calls to try those mappings.
+
+**Left.** Other calls still wait for the whole move: another `mremap`, and so `realloc` of a large block, `fork`, `mlock`, and the library's calls. All do if the destination is partly unmapped and partly in use, or while the pages are copied out to local memory. Two moves at once would need more holds than the channel has.
+
+**Tests,** in `tests/faults/calls/test_stalls_in_long_calls.py`:
+
+- `test_other_threads_allocate_while_a_fork_moves_copies`
+- `test_other_threads_allocate_during_an_mremap`, beside `OneStep.OtherCallsGoOnBesideALongMremap`
+- `test_a_small_mremap_overtakes_a_large_one`, which is expected to fail

@@ -1,4 +1,4 @@
-# Many forked workers leave no records for a repair (open)
+# Many forked workers leave no records for a repair
 
 **Found by** a model, in 0.6.0.
 
@@ -6,4 +6,6 @@
 
 **Cause,** confirmed by the donors' counts. A store has 16 copy records for each block, and each shared clone takes one. `Room` keeps blocks back for repair, but no records. Clones that are refused are then made as whole copies.
 
-**Test,** expected to fail: `test_a_death_is_repaired_however_many_workers_were_granted` in `tests/faults/sharing/test_repair_of_shared_blocks.py`.
+**Fix.** A child gets [room of its own](../room-for-children.md), so each record goes with a block. A `fork` that could not be repaired fails with `ENOMEM`.
+
+**Test.** `test_a_death_is_repaired_however_many_workers_were_granted` in `tests/faults/sharing/test_repair_of_shared_blocks.py`.

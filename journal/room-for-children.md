@@ -1,0 +1,48 @@
+# A child of `fork` gets room of its own
+
+## The problem
+
+Under `--commit touch`, 0.6.0 let parent and child [share the room](commit-on-touch.md) of unchanged blocks. Each had copies of its own, and a donor counted them once. So repair, moves, mending, limits and status all had to know of it.
+Models that tested 0.6.0 showed 21 faults under that option. In the worst, one donor's death was never repaired in a fleet that was 40% full.
+
+## The options
+
+The counts are by reading each fault's cause. Only the last option was built.
+
+| Option | Faults that it cures by itself | What remains |
+|---|--:|---|
+| Mend each fault where it shows | One at a time | Every later rule about room must know of sharing too |
+| One owner for each shared block, which repairs, moves and counts it | 10 | Reads, losses and restarts would cross two partitions, with a record that 0.6.0 cannot take over. A rewrite still needs room, so somebody still dies on full donors |
+| **Room of its own, as under `map`** | 15 | A `fork` needs more room |
+
+The other six concern zeros, discards, `mremap` and refusals, and needed their own fixes either way.
+
+The last is the only one under which memory that was granted stays granted. It also removed about 500 lines.
+
+## What it costs
+
+Peaks of one copy in MiB, from `tests/programs/real/commitment.py pool snapshot`, once each, on ten cores. The parent writes 520 MiB, and its children only wait.
+
+| | Cache | `touch` in 0.6.0 | `touch` now | `map` |
+|---|--:|--:|--:|--:|
+| Eight workers | 256 MiB | 908 | 4,764 | 4,800 |
+| Eight workers | 2 GiB | 1,156 | 4,764 | 4,800 |
+| A snapshot | 256 MiB | 816 | 1,048 | 1,048 |
+| A snapshot | 2 GiB | 1,048 | 1,048 | 1,048 |
+
+So a pool needs four to five times the room, and `touch` saves only what its parent has mapped and not written. A large process needs as much again to start a helper by `fork`, though not by `posix_spawn` or `vfork`.
+
+## Blocks that 0.6.0 left shared
+
+Donors keep read-only clones, so their stores and their service to 0.6.0 hosts are unchanged. For a new host daemon there were three ways:
+
+| Way | Verdict |
+|---|---|
+| Give every copy its room at the takeover | Not built. A pool that fits only by sharing would fill the donors at once |
+| Go on counting them once | Not built. That keeps all the code, and its faults |
+| **Count them in full, and leave them as they lie** | Kept. A donor already gives a read-only copy room at its first write |
+
+If that donor is full, the copy moves. If all are, the write waits, and nobody is killed. The mark in the record lasts until a page of the extent changes, so 0.6.0 can take the pool back.
+
+The price is that a running pool counts for more after the upgrade, against its limits too. A repair gives each process its own copy, and its writes may use the room that is kept for repair. So a fleet needs that room before its hosts are upgraded, as it would at the pool's next start anyway.
+`tests/faults/upgrades/test_shared_blocks.py` tries all this, given a build of 0.6.0.
