@@ -13,7 +13,7 @@ namespace farfence::host {
 
 // Who holds each of the cache's frames. Its owner provides the lock.
 //
-//   free + sum over runs of (allowance + unused escrow) == frames
+//   free + sum over runs of (allowance + unused escrow - working minimums beside the cache) == frames
 //
 // `free` falls below zero only by working minimums, many runs' overdrafts and what a new owner's relatives
 // hold, or when the cache shrinks, and the targets then win those back. Frames in escrow are never lent, so a
@@ -29,9 +29,10 @@ class Ledger {
   Result<RunEntry*> open(const channel::RunSpec& spec, const Applicant& applicant, Instant now);
   RunEntry& reopen(const channel::RunSpec& spec, const Applicant& applicant, Instant now);
   Result<> change(RunEntry& run, const channel::RunSpec& spec, Instant now);
+  void confine(RunEntry& run, CacheRun::Part part, Room room);
   void displace_neighbours(RunEntry& run, uint64_t spare);
   [[nodiscard]] std::vector<Holdup> holdups() const;
-  void displace_stopped_jobs(uint64_t spare);
+  void displace_stopped_runs(uint64_t spare);
   void close(RunEntry& run);
   void take_standing(RunEntry& run);
   void give_up_standing(RunEntry& run);
@@ -55,6 +56,7 @@ class Ledger {
   // True while frames are on the move, when the next tick should come soon.
   bool tick(Instant now);
 
+  [[nodiscard]] bool balances() const;
   [[nodiscard]] uint64_t frames() const { return frames_; }
   [[nodiscard]] bool fenced() const { return !shared_queue_; }
   [[nodiscard]] bool is_full() const { return available() < frames_ / 16; }
@@ -83,12 +85,12 @@ class Ledger {
   void set_escrow(RunEntry& run, uint64_t escrow);
   void set_allowance(Member& member, uint64_t allowance);
   void end_grace(Member& member);
-  // Sets frames aside for its debt, until its allowance is `most`.
-  void cover_debt(Member& member, uint64_t most);
-  void cover_debt(Member& member);  // As far as its target and its cgroup go.
-  void displace(uint64_t spare, const std::function<bool(const Member&)>& is_chosen);
+  // Sets frames aside for its debt, as far as its target and its cgroups go.
+  void cover_debt(Member& member);
+  void back_debt(Member& member, uint64_t frames);
+  void displace(uint64_t spare, const std::function<uint64_t(const Member&)>& frames_of);
   void choose_heir(const Member& leaver);
-  void watch(Member& member, Duration patience, Instant now);
+  void watch(Member& member, Duration patience, bool is_within_quota, Instant now);
   void give_up_gathering(RunEntry& run);
   void hand_out_free_frames();
   void replan();
