@@ -157,7 +157,7 @@ struct Holds {
   alignas(64) Slots all_access;
   Slots writes;
   std::atomic<bool> forking;  // Holds all writes, and all orders too.
-  // The fork may be waiting for a write. So the daemon ends its hold if one has waited long.
+  // The real fork may be waiting for a write. So the daemon lets writes pass that are sure to precede it.
   std::atomic<bool> fork_yields;
   alignas(64) std::atomic<bool> awaited;
 };

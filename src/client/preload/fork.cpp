@@ -180,7 +180,6 @@ std::optional<uint64_t> freeze(Attachment& attachment, const Arguments& argument
     const std::optional<Message> obstacle =
         why_not_fork(attachment.invitation.socket.sun_path, host.evictor.userfaults().stripes());
     dirty_own_words(attachment.arena, arguments);
-    channel.holds.fork_yields = has_own_supervisor.load();
     channel.holds.forking = true;
     if (host.call(channel::Call::fork_confirm) != FARFENCE_OK || channel.mailbox.value != ticket) continue;
     if (!obstacle) return ticket;
@@ -192,9 +191,15 @@ std::optional<uint64_t> freeze(Attachment& attachment, const Arguments& argument
 
 // Step 3.
 long clone_with_arena(Attachment& attachment, const Arguments& arguments) {
-  const ColdRanges cold(attachment.arena, attachment.host.evictor.channel());
+  channel::Channel& channel = attachment.host.evictor.channel();
+  if (has_own_supervisor) {
+    channel.holds.fork_yields = true;
+    Hold::wake_waiters(attachment.host.evictor);
+  }
+  const ColdRanges cold(attachment.arena, channel);
   const long opened = attachment.arena.set_inherited(true);
   const long child = opened < 0 ? opened : own_system_call(SYS_clone, arguments);
+  if (child != 0) channel.holds.fork_yields = false;
   close_far_memory(attachment.arena);
   return child;
 }
@@ -215,7 +220,6 @@ long clone_with_arena(Attachment& attachment, const Arguments& arguments) {
     adopt_or_end(attachment, birth, parent);
     return 0;
   }
-  attachment.host.evictor.channel().holds.fork_yields = false;
   if (child > 0) await_adoption(attachment.host, child, birth);
   end_fork(attachment.host);
   if (birth.state != Birth::adopted && !birth.trouble.view().empty())

@@ -15,8 +15,8 @@
 // the others from that: see inheritance.h. All this happens inside the system call as libc sees it, so the
 // child has run none of the program's code.
 //
-// If the program supervises its own system calls, step 3 may wait for a thread that writes. The daemon then
-// ends the hold, and the fork can get no second snapshot.
+// If the program supervises its own system calls, step 3 may wait for a thread that writes. So writes pass
+// the hold while the daemon has the first snapshot, and knows that the kernel has yet to fork.
 //
 // The real fork is never repeated. A child that cannot be served is killed, and fork returns its pid.
 //

@@ -9,7 +9,7 @@ import pytest
 
 from actors import Actor
 from fleets import holds_within
-from record import CLIENTS, await_ok
+from record import CLIENTS, PATIENCE, await_ok
 from runs import tell
 
 HABITS = CLIENTS / "habits"
@@ -51,8 +51,21 @@ def test_sigterm_ends_a_process_whose_memory_call_waits_for_its_far_stack(rig):
     assert holds_within(4, lambda: all(program.poll() for program in programs)), "some outlive SIGTERM"
 
 
-def test_a_fork_ends_though_a_supervising_thread_writes_to_far_memory(rig):
-    program = rig.start([HABITS, "fork-under-own-supervisor"], attach="late")
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_child_lives_though_its_fork_waits_long_for_a_supervisor(rig, restarts):
+    program = rig.start([HABITS, "fork-under-slow-supervisor"], attach="late", limit="2M")
+    await_ok(program, "the fork")
+    time.sleep(1.5)  # Longer than the daemon lets an ordinary fork starve a thread.
+    if restarts:
+        rig.restart("host0")
+    program.communicate("\n", timeout=PATIENCE)
+    assert program.returncode == 0
+
+
+@pytest.mark.parametrize("commit", [
+    "map", pytest.param("touch", marks=pytest.mark.known_bug("fork-hangs-under-own-supervisor", shows="it hangs"))])
+def test_a_fork_ends_though_a_supervising_thread_writes_to_far_memory(rig, commit):
+    program = rig.start([HABITS, "fork-under-own-supervisor"], attach="late", commit=commit)
     assert holds_within(6, lambda: program.poll() is not None), "it hangs"
     assert program.returncode == 0
 

@@ -25,6 +25,15 @@ char* far_memory() {
   return static_cast<char*>(place);
 }
 
+bool await_input() {
+  char byte = 0;
+  return write(STDOUT_FILENO, "ok\n", 3) > 0 && read(STDIN_FILENO, &byte, 1) > 0;
+}
+
+void write_for_ever(volatile char* memory) {
+  for (size_t at = 0;; at = (at + 4096) % kFarBytes) memory[at] = 1;
+}
+
 int listen_for_clones() {
   sock_filter rules[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
                          BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_clone, 1, 0),
@@ -37,14 +46,17 @@ int listen_for_clones() {
   return static_cast<int>(listener);
 }
 
-// The supervisor is a thread, which logs each call in far memory before it allows it.
-void fork_under_own_supervisor() {
+// The supervisor is a thread, which logs each call in far memory before it allows it. If it `asks`, it first
+// waits for a line of input, while another thread writes.
+void fork_under_own_supervisor(bool asks) {
+  if (asks) std::thread(write_for_ever, far_memory()).detach();
   static std::atomic<int> listener = -1;
-  std::thread([log = far_memory()]() mutable {
+  std::thread([asks, log = far_memory()]() mutable {
     listener.wait(-1);
     for (seccomp_notif call{};; call = {}) {
       if (ioctl(listener, SECCOMP_IOCTL_NOTIF_RECV, &call) != 0) continue;
       log = static_cast<char*>(mempcpy(log, &call, sizeof call));
+      if (asks) await_input();
       seccomp_notif_resp consent{.id = call.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
       ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &consent);
     }
@@ -57,8 +69,7 @@ void fork_under_own_supervisor() {
 }
 
 void map_at_input() {
-  char byte = 0;
-  if (write(STDOUT_FILENO, "ok\n", 3) > 0 && read(STDIN_FILENO, &byte, 1) > 0) far_memory();
+  if (await_input()) far_memory();
 }
 
 // The coroutine's stack has only so many bytes before a page that it has never touched.
@@ -76,7 +87,9 @@ void map_on_a_far_stack(size_t cached_bytes) {
 int main(int count, char** words) {
   const std::string_view habit = count > 1 ? words[1] : "";
   if (habit == "fork-under-own-supervisor") {
-    fork_under_own_supervisor();
+    fork_under_own_supervisor(/*asks=*/false);
+  } else if (habit == "fork-under-slow-supervisor") {
+    fork_under_own_supervisor(/*asks=*/true);
   } else if (habit == "map-on-a-far-stack" && count == 3) {
     map_on_a_far_stack(std::atol(words[2]));
   } else {

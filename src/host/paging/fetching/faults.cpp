@@ -23,7 +23,15 @@ constexpr Duration kStopAfter = 2s;
 constexpr Duration kPatienceWithPins = 50ms;
 // By then a thread that does need the page has stopped spinning, and faults in earnest.
 constexpr Duration kLifeOfGuess = 1ms;
-constexpr Duration kPatienceWithFork = 100ms;  // See Holds::fork_yields.
+constexpr Duration kPatienceWithFork = 20ms;  // Writes that pass it come no faster, since no page can leave.
+
+// See Holds::fork_yields. The kernel maps and unprotects nothing between a fork and its report, which ends
+// this stage. So such a write comes before the fork, and the child has it too.
+bool may_pass_fork(const Context& context, const Fault& fault) {
+  return (fault.write || fault.protection) && context.fork == ForkStage::frozen &&
+         context.channel.holds.fork_yields && context.committed(fault.page) &&
+         context.table.held() < context.frames.allowance() + kForkOverdraft / 2;
+}
 
 }  // namespace
 
@@ -180,12 +188,11 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
   // The evictor itself writes to a page that a fork has shared, to make it movable. Calls wait for that.
   if (fault.protection && context_.table.state(page) == PageState::moving)
     return context_.space.unprotect({page, 1});
-  channel::Holds& holds = context_.channel.holds;
-  if ((fault.write || fault.protection) && holds.forking && holds.fork_yields) {
+  if (may_pass_fork(context_, fault)) {
     if (fault.kept_until(now) < kPatienceWithFork) return false;
-    holds.forking = false;
+  } else if (leave_to_process(fault)) {
+    return true;  // Later, as a hold outlasts the `foreign` bit that it clears.
   }
-  if (leave_to_process(fault)) return true;  // Later, as a hold outlasts the `foreign` bit that it clears.
   if (context_.discarding.contains(page) || !context_.drops.versions_hold()) return false;
   if (is_dubious(fault) && !stale_faults_.came_back(page, context_.revision_of_use())) return true;
   if ((fault.write || fault.protection) && !context_.committed(page) &&
