@@ -74,8 +74,8 @@ class FleetTest : public testing::Test, Sender {
       const Name name = Name::from(std::to_string(to.port));
       reply.put(wire::DonorInfo{.name = name,
                                 .failure_domain = name,
-                                .identity = to.port + 1 + (donor.stores_lost << 8),
                                 .listens_at = donor.listens_at,
+                                .identity = to.port + 1 + (donor.stores_lost << 8),
                                 .capacity_extents = donor.capacity,
                                 .configured_extents = 48,
                                 .lists_more = donor.lists_more ? 1U : 0U,
