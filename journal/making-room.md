@@ -32,6 +32,7 @@ The limit is that of Gale and Ryser: all copies must fit in the fleet, all but o
   With 300 hosts and 64 GiB it had not ended after 20 s. Each host now takes on its share, by its copies on that donor. The first then copied 1.69 times as much, and the second 2.2 times, in 9.7 s.
   The moves break groups up: two further deaths would then have hit 0.33% of processes, against 0.2% for whole groups on so few donors.
 - **Rescues for a running host looked needless** when it had copies in three domains, which merely differed. Leaving them out broke a siege of the simulator: the host could not reach the third, whose pages were old. That was undone.
+- **The balancer's moves went to the wrong process.** The first to wake claimed each, even if its extent had a copy in the only domain with room. The simulator found a fleet that stayed too uneven to grant anything. A move now says where its room is.
 - **Donors were to notice a lost store by calling each other.** That takes up to 10 s, and a new host took the room in 0.7 s. The new store now names itself in its first call.
 
 `HostRoom::ceiling_for_third` stays, though nothing rests on it. It spares second copies the wait for room that a third has only just taken.
@@ -39,5 +40,5 @@ The limit is that of Gale and Ryser: all copies must fit in the fleet, all but o
 ## The simulator
 
 Seeds from 15000000001 fill five to fourteen donors of mixed sizes in three to five racks, from up to six hosts. They then lose donors and racks, drain and shrink, while daemons may be away.
-After each change, every copy must have its place within 40 s if the limit above allows it, which the simulator works out for itself. With all donors back, the fleet must grant what a fresh one would, less half an extent for each donor.
+After each change, every copy must have its place within 40 s if the limit above allows it on the donors that stay, which the simulator works out for itself. With all donors back, the fleet must grant what a fresh one would, less half an extent for each donor.
 Every other seed ends with the first of those checks too. After each step of a daemon, its frames and its extents are recounted, and so are a donor's copies after each grant or free.

@@ -7,10 +7,10 @@ namespace {
 
 // By the theorem of Gale and Ryser, and not by the product's own arithmetic: what the largest domains cannot
 // hold, at one copy of each extent, must fit in the others.
-bool could_hold(const World& world, uint64_t extents, uint64_t thirds, bool with_draining) {
+bool could_hold(const World& world, uint64_t extents, uint64_t thirds) {
   std::array<uint64_t, Promises::DonorSet().size()> room{};
   for (const DonorNode& donor : world.donors) {
-    if (donor.store() != nullptr && (with_draining || !donor.store()->draining()))
+    if (donor.store() != nullptr && !donor.store()->draining())
       room.at(donor.plan().domain) += donor.store()->capacity_extents();
   }
   std::ranges::sort(room, std::greater());
@@ -27,9 +27,9 @@ std::string neglected_copies(const World& world) {
     if (host.daemon() == nullptr) return "a daemon is away";
     all += host.daemon()->fleet.sums();
   }
-  if (all.single != 0 && could_hold(world, all.committed, 0, /*with_draining=*/true))
+  if (all.single != 0 && could_hold(world, all.committed, 0))
     return fmt::format("{} of {} extents lack a second copy", all.single, all.committed);
-  if (!could_hold(world, all.committed, all.thirds, /*with_draining=*/false)) return {};
+  if (!could_hold(world, all.committed, all.thirds)) return {};
   if (all.missing_thirds != 0) return fmt::format("{} extents lack a third copy", all.missing_thirds);
   for (const DonorNode& donor : world.donors) {
     const donor::Store* store = donor.store();
@@ -73,6 +73,15 @@ std::string describe_loads(const World& world) {
         fmt::format(" {}{:c}={}/{}{}", donor.plan().id, 'a' + donor.plan().domain, store->committed_extents(),
                     store->capacity_extents(), store->draining() ? " (draining)" : "");
   }
+  world.for_each_process([&](const Process& process) {
+    for (Extent extent = 0; extent < kExtents && process.map != nullptr; ++extent) {
+      if (!process.map->committed(extent) || process.map->settled(extent)) continue;
+      text += fmt::format("; extent {} of {} is on", extent, process.name);
+      for (const host::Copy& copy : process.map->copies(extent))
+        text += fmt::format(" {}{}", process.map->view()[copy.donor()].address.ip.v4() - 1,
+                            copy.complete ? "" : "?");
+    }
+  });
   return text;
 }
 

@@ -6,6 +6,8 @@
 //    mean or near the giving donor's fill, however many hosts ask at once.
 #pragma once
 
+#include <set>
+
 #include "base/time.h"
 #include "host/fleet/placement.h"
 
@@ -18,6 +20,8 @@ struct Move {
   std::optional<uint32_t> only_room;  // The domain that has it, if no other does.
   SharedGroup group;                  // If any, the copy must be one of its,
   DonorList to;                       // and go to one of these.
+  // Set as it is offered. Otherwise a process that cannot use it might be the first to claim it, every time.
+  std::set<uint32_t> domains_with_room;
 };
 
 inline constexpr Duration kBalanceRound = 1s;

@@ -5,6 +5,19 @@
 #include "host/fleet/group_moves.h"
 
 namespace farfence::host {
+namespace {
+
+std::set<uint32_t> domains_with_room_for(const Move& move, const FleetView& fleet) {
+  std::set<uint32_t> domains;
+  for (size_t index = 0; index < fleet.size(); ++index) {
+    const DonorView& donor = fleet[index];
+    if (index == move.from || (!move.to.empty() && std::ranges::count(move.to, index) == 0)) continue;
+    if (donor.sound() && !donor.draining && has_room(donor, move.ceiling)) domains.insert(donor.domain);
+  }
+  return domains;
+}
+
+}  // namespace
 
 Instant Balancer::tick(Instant now) {
   if (now < next_round_) return next_round_;
@@ -19,6 +32,7 @@ Instant Balancer::tick(Instant now) {
   moves_ = wanted.empty() ? plan(now) : std::move(wanted);
   std::ranges::shuffle(moves_, state_.random);
   moves_.resize(std::min(moves_.size(), kMovesPerRound));
+  for (Move& move : moves_) move.domains_with_room = domains_with_room_for(move, state_.view);
   if (!moves_.empty()) {
     ++round_;
     ++state_.revision;

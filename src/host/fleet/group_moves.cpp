@@ -65,7 +65,7 @@ std::vector<Excess> GroupMoves::relieve(std::vector<Excess> excesses) {
 }
 
 // A large group is long on its way, and shows only by degrees in the loads that other hosts go by. So it sets
-// out the more seldom.
+// out the more seldom. None waits beyond that while its donor costs the fleet room.
 bool GroupMoves::relieve_one(const Excess& excess) {
   bool some_group_fits = false;
   for (const SharedGroup& group : groups_) {
@@ -79,7 +79,8 @@ bool GroupMoves::relieve_one(const Excess& excess) {
       continue;
     }
     some_group_fits = true;
-    const double chance = excess.part / (kRoundsToBalance + size / kMovesPerRound);
+    const double rounds = (excess.costs_room ? 0 : kRoundsToBalance) + size / kMovesPerRound;
+    const double chance = excess.part / std::max(rounds, 1.0);
     if (std::cmp_less(copies_leaving_, kMovesPerRound) && std::uniform_real_distribution()(random_) < chance)
       leave(*group, excess.donor, *to, excess.ceiling);
   }

@@ -276,7 +276,11 @@ void Repair::start_move(Extent extent, std::vector<Move>& moves, Instant now) {
   if (copies.size() != map_.wanted()) return;
   const auto domain_of = [&](const Copy& copy) { return map_.view()[copy.donor()].domain; };
   const auto move = std::ranges::find_if(moves, [&](const Move& offer) {
+    const auto bars_a_domain = [&](const Copy& copy) {
+      return copy.donor() != offer.from && offer.domains_with_room.contains(domain_of(copy));
+    };
     return std::ranges::count(copies, offer.from, &Copy::donor) != 0 &&
+           std::ranges::count_if(copies, bars_a_domain) < std::ssize(offer.domains_with_room) &&
            std::ranges::count(copies, offer.only_room, domain_of) == 0 &&
            (!offer.group || offer.group.get() == &map_.groups().of(extent));
   });
@@ -437,7 +441,11 @@ void Repair::go_around(Extent extent, const Sync& sync, wire::CopyId crawling_so
       map_.whole(extent))
     return;
   fleet_.placer.note_cut(source->donor(), sync.donor(), now);
-  if (std::ranges::any_of(map_.copies(extent), &Copy::failed_pulls)) return;
+  const Copies kept = keepers(extent);
+  const auto was_left = [&](const Copy& copy) {
+    return copy.unfilled && std::ranges::count(kept, copy.id(), &Copy::id) == 0;
+  };
+  if (std::ranges::any_of(within_reach(extent), was_left)) return;
   const wire::CopyId target = sync.request.copy;
   if (add_detour(extent, *source, /*in_reach_only=*/true, now) && map_.find(extent, target) != nullptr)
     map_.count_failed_pull(extent, target);
