@@ -6,7 +6,9 @@
 
 **Cause,** [known](busy-launcher-owns-the-reservation.md). Its memory and its threads look just like those of a service with a large helper.
 
-**Fix.** Their sockets differ. An owner that uses under half of the reservation now yields if it neither listens nor has a socket of the network, while a program that the run started listens and could use the cache.
+**Fix.** Their sockets differ. An owner that uses under half of the reservation now yields if it neither listens nor has a socket of the network, while a larger program that the run started listens and could use the cache. It takes the reservation back if it later listens itself, or becomes the larger.
+
+Our first rule asked for no size, and was final. A model that tested it showed a service that started a small exporter while it loaded, and so lost its reservation for good.
 
 | Other rule | Why not |
 |---|---|
@@ -14,8 +16,8 @@
 | An owner that uses no processor time yields | So does a service between requests, and its pages must stay |
 | The helper gets what the owner leaves empty | Reserved frames would be lent, and come back only at the link's pace |
 
-**Cost.** A service that is reached only through pipes, and starts a large helper that listens, now needs `--owner`.
+**Cost.** A service that is reached only through pipes, and starts a larger helper that listens, now needs `--owner`. So does one that loads beside such a helper, if the host daemon restarts before it listens, since the loan is not recorded.
 
 **Still open** if the launcher has such a socket too, or the service listens to nothing. Then nothing that the kernel shows tells the two apart.
 
-**Tests.** `test_or_if_the_service_listens`, whose second case is expected to fail, and `test_a_service_that_listens_stays_the_owner_though_its_helper_does_too`, in `tests/faults/cache/test_kept_reservations.py`.
+**Tests.** `test_or_if_the_service_listens`, whose second case is expected to fail, and the two after it, in `tests/faults/cache/test_kept_reservations.py`.

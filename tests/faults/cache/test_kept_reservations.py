@@ -123,6 +123,14 @@ def test_or_if_the_service_listens(rig, launchers_orders):
     assert reserved_mib(rig, graph) == 40
 
 
+def test_a_service_that_was_taken_for_a_launcher_while_it_loaded_gets_it_back(rig):
+    graph = Tenant(rig, "service", "fill 18", "serve", reserve="40M")
+    graph.do(f"shell (echo listen; echo fill 32; echo serve; sleep 600) | {TENANT} > /dev/null &")
+    wait_until(lambda: reserved_mib(rig, graph) == 0, what="the larger helper to borrow it")
+    graph.do("listen")
+    wait_until(lambda: reserved_mib(rig, graph) == 40, what="the service to get it back")
+
+
 def test_a_service_that_listens_stays_the_owner_though_its_helper_does_too(rig):
     graph = Tenant(rig, "service", "fill 18", "serve", "listen", reserve="40M")
     graph.do(f"shell echo 0; exec {TENANT}", "listen", "fill 64", "serve")

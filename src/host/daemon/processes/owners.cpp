@@ -26,11 +26,6 @@ bool only_waits_for_children(const ClientRecord& client) {
   return waiting != 0 && !gone;
 }
 
-bool leaves_serving_to_a_rival(const CacheRun::Ownership& ownership) {
-  return !ownership.rivals.empty() && reach_of(ownership.owner) == Reach::none &&
-         std::ranges::count(ownership.rivals, Reach::listening, reach_of) != 0;
-}
-
 std::vector<std::string> words_without_directories(std::string_view text) {
   std::vector<std::string> words =
       absl::StrSplit(std::string(text), absl::ByAnyChar(std::string{' ', '\0'}), absl::SkipEmpty());
@@ -39,6 +34,22 @@ std::vector<std::string> words_without_directories(std::string_view text) {
 }
 
 using Family = std::vector<std::shared_ptr<ServedProcess>>;
+
+// Zero if it has ended.
+uint64_t size_of(int pid, const Family& family) {
+  const auto process = std::ranges::find(family, pid, &ServedProcess::pid);
+  if (process == family.end()) return 0;
+  return (*process)->origin().link.channel().statistics.committed_pages;
+}
+
+std::optional<int> find_borrower(const CacheRun::Ownership& ownership, const Family& family) {
+  for (const int rival : ownership.rivals) {
+    if (size_of(rival, family) > size_of(ownership.owner, family) &&
+        reach_of(ownership.owner) == Reach::none && reach_of(rival) == Reach::listening)
+      return rival;
+  }
+  return std::nullopt;
+}
 
 std::vector<int> those_named(std::string_view name, const Family& family) {
   std::vector<int> pids(family.size());
@@ -61,11 +72,34 @@ bool goes_by(std::string_view name, std::string_view comm, std::string_view cmdl
   return words == wanted || (wanted.size() == 1 && comm == wanted.front().substr(0, kLongestComm) + "\n");
 }
 
+// The others may not own it until the lender does again, which may first have to fetch its pages.
+void Owners::call_in_loans(CacheRun& cache, const Family& family) {
+  for (const auto& lender : family) {
+    const int pid = lender->pid();
+    const auto loan = borrowers_.find(pid);
+    if (loan == borrowers_.end() ||
+        (size_of(pid, family) <= size_of(loan->second, family) && reach_of(pid) != Reach::listening))
+      continue;
+    std::vector<int> others;
+    for (const auto& process : family) {
+      if (process != lender) others.push_back(process->pid());
+    }
+    cache.let_own({pid}, true);
+    cache.let_own(others, false);
+    if (cache.ownership().owner != pid) continue;
+    cache.let_own(others, true);
+    borrowers_.erase(loan);
+  }
+}
+
 Instant Owners::tick(Instant now) {
   std::map<const Run*, Family> families;
-  for (const auto& process : processes_.list()) families[process->origin().run.get()].push_back(process);
+  const Family all = processes_.list();
+  std::erase_if(borrowers_, [&](const auto& loan) { return size_of(loan.first, all) == 0; });
+  for (const auto& process : all) families[process->origin().run.get()].push_back(process);
   auto known = std::exchange(helpers_, {});
   for (const auto& [run, family] : families) {
+    call_in_loans(*run->cache, family);
     const CacheRun::Ownership ownership = run->cache->ownership();
     if (const Name name = runs_.spec_of(*run).owner; !name.view().empty()) {
       if (ownership.is_vacant) run->cache->let_own(those_named(name.view(), family), true);
@@ -76,9 +110,12 @@ Instant Owners::tick(Instant now) {
     std::set<int>& helpers = helpers_[ownership.owner] = std::move(known[ownership.owner]);
     const size_t before = helpers.size();
     helpers.insert(ownership.rivals.begin(), ownership.rivals.end());
-    if ((helpers.size() != before && only_waits_for_children((*owner)->origin().replicas->record.client)) ||
-        leaves_serving_to_a_rival(ownership))
+    if (helpers.size() != before && only_waits_for_children((*owner)->origin().replicas->record.client)) {
       run->cache->let_own({ownership.owner}, false);
+    } else if (const std::optional<int> borrower = find_borrower(ownership, family)) {
+      borrowers_[ownership.owner] = *borrower;
+      run->cache->let_own({ownership.owner}, false);
+    }
     std::erase_if(helpers,
                   [&](int pid) { return std::ranges::count(family, pid, &ServedProcess::pid) == 0; });
   }
