@@ -578,6 +578,17 @@ TEST_F(LedgerTest, RoomForAParentsCopiesIsPromisedOnceAndNotAfterItHasGrownIntoI
   EXPECT_FALSE(other.has_room_to_copy(600));
 }
 
+TEST_F(LedgerTest, NeighboursLocksRefuseNoneWithinAReservation) {
+  const auto service = open(spec("service", 2000));
+  host::FrameAccount& owner = start(service, 2000).process.account();
+  run_for(1s);
+  for (int job = 0; job < 7; ++job) ASSERT_TRUE(start(open(spec("job")), 1).process.account().lock(1000));
+  const auto other = open(spec("other", 6000));
+  ASSERT_FALSE(start(open(spec("job")), 1).process.account().lock(100));
+  ASSERT_TRUE(start(service, 1).process.account().lock(1));
+  EXPECT_TRUE(owner.lock(256));
+}
+
 TEST_F(LedgerTest, HeadroomIsLentUntilAChildNeedsItAndNeverGoesToTheOwner) {
   const auto run = open(with_headroom(spec("service", 3000, 3000), 11000));
   const Reader& owner = start(run, 2 * kFrames);

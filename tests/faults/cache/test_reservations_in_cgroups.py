@@ -62,6 +62,17 @@ def test_so_is_one_whose_room_a_stopped_neighbour_holds(make_cgroup, make_rig):
     assert refused.returncode == 125 and "processes that are stopped" in refused.stderr
 
 
+@pytest.mark.known_bug("outboxes-keep-a-reservation-out", shows="of local memory", depends_on_timing=True)
+def test_neighbours_that_have_sent_pages_out_leave_room_for_a_reservation(make_cgroup, make_rig):
+    rig, cgroup = make_rig(cache="256M", link="1Gbit"), make_cgroup(128)
+    for name in "abcd":
+        job = Actor(rig, name, "fill 16", cgroup=cgroup)
+        rig.cli("set", name, "--limit", "1M")
+        wait_until(lambda: job.mib() <= 1)
+    started = execute([*rig.prefix(reserve="100M"), "true"], check=False, preexec_fn=cgroup.enter)
+    assert started.returncode == 0, started.stderr
+
+
 def test_headroom_that_is_not_in_use_costs_a_neighbour_nothing(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="512M"), make_cgroup(256)
     service = Service(rig, "service", "fill 170", "read", SERVE, cgroup=cgroup)

@@ -142,6 +142,7 @@ bool Ledger::overdraw(Member& member, uint64_t frames, Overdraft reach) {
 // the cache and its headroom. But any process may lock a few pages, within its working minimum.
 bool Ledger::lock(Member& member, uint64_t pages) const {
   const RunEntry& run = *member.run;
+  const uint64_t uncovered_before = locked_beyond_terms(run);
   const uint64_t before = member.record->locked.exchange(pages);
   if (pages <= std::max(before, kWorkingMinimum / 4)) return true;
 
@@ -152,9 +153,8 @@ bool Ledger::lock(Member& member, uint64_t pages) const {
         std::min(common_headroom(unreserved()), minus_or_zero(run.cgroups_of(member).now, out_of_reach));
     return locked_by(run, left_out) <= run.stated_headroom + std::max(quota, common) / 2;
   };
-  const uint64_t uncovered = locked_beyond_terms(run);
   if (fits(nullptr) && (run.may_use_escrow(member) || fits(run.owner)) &&
-      (uncovered == 0 ||
+      (locked_beyond_terms(run) == uncovered_before ||
        sum_of(runs_, locked_beyond_terms) <= (unreserved() + common_headroom(unreserved())) / 2))
     return true;
   member.record->locked = before;

@@ -255,6 +255,7 @@ void MemoryCgroups::look_at(Group& group, Instant now) const {
     // The pages of processes that have yet to be taken over pass for local memory. So only the account holds.
     if (restoring_) {
       room = {.loose = room.loose};
+      if (holding.reserved != 0) group.kept[occupant.run] = kUnlimited;  // The last daemon may have kept it.
     } else if (room.reserved != 0) {
       group.kept[occupant.run] += room.reserved;
     }

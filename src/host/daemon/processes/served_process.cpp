@@ -1,6 +1,7 @@
 #include "host/daemon/processes/served_process.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 
 #include <csignal>
 
@@ -9,6 +10,15 @@
 #include "host/daemon/fault_counts.h"
 
 namespace farfence::host {
+namespace {
+
+uint64_t outbox_slots_with_memory(channel::Channel& channel) {
+  std::array<unsigned char, channel::kOutboxSlots> slots{};
+  mincore(channel.outbox.data(), sizeof channel.outbox, slots.data());
+  return std::ranges::count_if(slots, [](unsigned char state) { return (state & 1) != 0; });
+}
+
+}  // namespace
 
 ServedProcess::ServedProcess(HostServices& host, Origin origin)
     : host_(host), origin_(std::move(origin)), ended_(!origin_.taking_over) {
@@ -36,8 +46,10 @@ Result<std::shared_ptr<ServedProcess>> ServedProcess::make(HostServices& host, O
       from.pid, inherited, from.replicas->record.member, [process] { process->wake_for_upkeep(); },
       clock_now());
   if (from.taking_over) {
-    // Its part of a divided reservation follows what it has mapped.
-    self->membership_.frames->report({.held = inherited, .mapped = mapped});
+    // Its part of a divided reservation follows what it has mapped. Its cgroup's account needs to know how
+    // full its outbox has been.
+    self->membership_.frames->report(
+        {.held = inherited, .mapped = mapped, .in_outbox = outbox_slots_with_memory(from.link.channel())});
     self->membership_.frames->take_over();
   } else {
     from.replicas->record.member.inherited_debt = inherited;  // The daemon may end before its next tick.
