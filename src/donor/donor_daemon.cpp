@@ -41,9 +41,7 @@ Result<net::UdpSocket> claim_port(Address address) {
   if (auto left = net::UdpSocket::share(trustee.held("port"), address); left && left->address() == address)
     return left;
   trustee.release("port");
-  auto port = net::UdpSocket::bind(address);
-  if (port) trustee.entrust("port", port->fd());
-  return port;
+  return net::UdpSocket::bind(address);
 }
 
 class StoredHistories final : public net::HistoryKeeper {
@@ -99,10 +97,10 @@ Result<> serve(const DonorOptions& options, Store& store, int port, int stop_fd,
   gauge->report_to([&](double rate) { donor.set_link_rate(rate); });
   const auto resolver = net::keep_resolving(options.seed_names, [&](Address seed) { donor.add_seed(seed); });
   Server server(donor, **listener, options.polls, options.cluster_keys, options.operators_file);
+  on_ready(address);
   spdlog::info("donor listens on {}; store {:016x} has {} of {} committed", address, store.identity(),
                format_size(store.committed_extents() * kExtentBytes),
                format_size(store.size_extents() * kExtentBytes));
-  on_ready(address);
   return server.run(**caller, stop_fd);
 }
 
@@ -158,11 +156,14 @@ Result<> run_donor(const DonorOptions& options, const std::function<void(Address
   (*medium)->survive_bus_errors();
   const auto port = claim_port(options.listen);
   FARFENCE_TRY(port);
-  // It goes round again after the store has been copied to its path.
-  while (!signals->readable()) {
+  const auto announce_and_entrust = [&](Address address) {
+    on_ready(address);
     Trustee::instance().entrust("store", (*medium)->open_unlocked().get());
-    FARFENCE_TRY(open_and_serve(options, **medium, port->fd(), signals->get(), on_ready));
-  }
+    Trustee::instance().entrust("port", port->fd());
+  };
+  // It goes round again after the store has been copied to its path.
+  while (!signals->readable())
+    FARFENCE_TRY(open_and_serve(options, **medium, port->fd(), signals->get(), announce_and_entrust));
   if (const Result<> left = leave_store_at_its_path(**medium); !left) {
     spdlog::error("this donor's store is not at its path: {}", left.error());
   } else {
