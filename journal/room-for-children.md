@@ -17,7 +17,7 @@ The counts are by reading each fault's cause. Only the last option was built.
 
 The other six concern zeros, discards, `mremap` and refusals, and needed their own fixes either way.
 
-The last is the only one under which memory that was granted stays granted. It also removed about 500 lines.
+The last is the only one under which memory that was granted stays granted. It also needs the least code.
 
 ## What it costs
 
@@ -40,9 +40,10 @@ Donors keep read-only clones, so their stores and their service to 0.6.0 hosts a
 |---|---|
 | Give every copy its room at the takeover | Not built. A pool that fits only by sharing would fill the donors at once |
 | Go on counting them once | Not built. That keeps all the code, and its faults |
-| **Count them in full, and leave them as they lie** | Kept. A donor already gives a read-only copy room at its first write |
+| Count them in full, and let the donor take a copy's room when a page arrives | Built first. Another model showed that workers' writes then fill the donors, so that a neighbour's pages cannot be repaired |
+| **Count them in full, and ask for a copy's room before its first write** | Kept. That is the one part of sharing that a host still has |
 
-If that donor is full, the copy moves. If all are, the write waits, and nobody is killed. The mark in the record lasts until a page of the extent changes, so 0.6.0 can take the pool back.
+If that donor has none for the run's class, the copy moves. If no donor has, a child gets `SIGBUS`, as it did. A parent waits until there is room or its children have ended, where 0.6.0 killed them. The mark in the record lasts until a page of the extent changes, so 0.6.0 can take the pool back.
 
-The price is that a running pool counts for more after the upgrade, against its limits too. A repair gives each process its own copy, and its writes may use the room that is kept for repair. So a fleet needs that room before its hosts are upgraded, as it would at the pool's next start anyway.
+The price is that a running pool counts for more after the upgrade, against its limits too. A repair gives each process its own copy, so a pool that fits only by sharing [cannot be repaired](bugs/upgraded-pool-outgrows-the-fleet.md). So a fleet needs that room before its hosts are upgraded, as it would at the pool's next start anyway.
 `tests/faults/upgrades/test_shared_blocks.py` tries all this, given a build of 0.6.0.

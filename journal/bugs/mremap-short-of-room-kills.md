@@ -8,6 +8,6 @@
 
 **Fix.** The move takes room beforehand only for blocks that have room in the source, since the others hold zeros. It learns that by a new call, `lacks_room`, about twice for each block. Pages whose destination has none are checked for zeros and skipped.
 
-`mlock` and `MADV_POPULATE_WRITE` killed too, as the kernel's own write was refused. They now take their room first, or fail with `ENOMEM`.
+`mlock` and `MADV_POPULATE_WRITE` killed too, as the kernel's own write was refused. They now take their room first, or fail with `ENOMEM`. Such a call keeps only its own part of the room that was granted ahead, and has the rest given back before it is refused.
 
 **Test.** `test_an_mremap_with_nearly_enough_room_succeeds_or_fails`, `test_an_mremap_takes_no_room_for_what_was_only_read` and `test_an_mlock_that_lacks_room_fails` in `tests/faults/sharing/test_refused_writes.py`.

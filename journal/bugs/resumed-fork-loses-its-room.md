@@ -6,6 +6,8 @@
 
 **Cause,** read from the code. The new daemon frees the first snapshot's room, and refuses the [second](../resumed-forks.md) as a new claim. `fork_once` returns the child's id all the same.
 
-**Fix.** The daemon knows that this fork was granted, and lets its second snapshot use the room that is kept for repair. Once the first is freed, the donors hold what they held. If others take that room in between, the fleet is past its ceiling by the child's size, and status says so. On wholly full donors the child is still killed.
+**Fix.** The new daemon keeps the first snapshot's clones until the fork has its second, or for 5 s if the process is stopped. The second may meanwhile use the room that is kept for repair, so the donors end up holding what they held. If even that room is too small, the clones are freed, and the fork asks again as a service. Its child is then still killed if others take the room first.
 
-**Test.** `test_a_fork_gives_a_living_child_or_none_though_its_room_is_taken_while_the_daemon_is_down` in `tests/faults/calls/test_stalls_in_long_calls.py`.
+The first fix freed the clones at once. Another model showed that a neighbour then took their room, and the fleet stayed too full for a repair.
+
+**Test.** `test_a_fork_gives_a_living_child_or_none_though_its_room_is_taken_while_the_daemon_is_down` and `test_a_resumed_fork_leaves_the_room_for_repair` in `tests/faults/calls/test_stalls_in_long_calls.py`.

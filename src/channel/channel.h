@@ -158,7 +158,7 @@ struct Holds {
   Slots writes;
   std::atomic<bool> forking;  // Holds all writes, and all orders too.
   // The real fork may be waiting for a write. So the daemon lets writes pass that are sure to precede it.
-  std::atomic<bool> fork_yields;
+  alignas(8) std::atomic<bool> fork_yields;
   alignas(64) std::atomic<bool> awaited;
 };
 

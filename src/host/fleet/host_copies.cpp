@@ -86,6 +86,19 @@ std::vector<Stray> HostCopies::take_strays(uint64_t first_ticket) {
   return std::exchange(strays_.at(first_ticket), {});
 }
 
+HostCopies::KeptOrphans::KeptOrphans(HostCopies& copies) : copies_(copies) {
+  const std::lock_guard lock(copies.state_.mutex);
+  ++copies.keepers_of_orphans_;
+}
+
+HostCopies::KeptOrphans::~KeptOrphans() {
+  std::unique_lock lock(copies_.state_.mutex);
+  if (--copies_.keepers_of_orphans_ != 0) return;
+  const std::vector<CopyRef> orphans = std::exchange(copies_.orphans_, {});
+  lock.unlock();
+  for (const CopyRef orphan : orphans) copies_.release(orphan);
+}
+
 uint64_t HostCopies::mark_request() {
   const std::lock_guard lock(state_.mutex);
   return ++state_.last_request;
@@ -164,12 +177,16 @@ void HostCopies::on_list(DonorIndex donor, const wire::Header& header, wire::Rea
        copies.on_list(header.id, reader.take<wire::Holding>(header.count), now)) {
     const auto extent = static_cast<Extent>(found.ticket % wire::kTicketsOfProcess / wire::kTicketStep);
     const auto process = strays_.find(found.ticket - wire::kTicketStep * extent);
-    if (process == strays_.end() || found.copy == 0 || found.copy >= 2 * wire::kFirstRescue) {
+    const CopyRef copy{.id = found.copy, .donor = donor};
+    if (found.copy == 0 || found.copy >= 2 * wire::kFirstRescue ||
+        (process == strays_.end() && keepers_of_orphans_ == 0)) {
       copies.free(found.copy);
-      continue;
+    } else if (process == strays_.end()) {
+      orphans_.push_back(copy);
+    } else {
+      process->second.push_back({.extent = extent, .copy = copy});
+      ++state_.revision;
     }
-    process->second.push_back({.extent = extent, .copy = {.id = found.copy, .donor = donor}});
-    ++state_.revision;
   }
 }
 

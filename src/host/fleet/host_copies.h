@@ -38,6 +38,16 @@ class HostCopies {
   void withdraw(uint64_t first_ticket);
   // The fleet's revision rises when there are some.
   std::vector<Stray> take_strays(uint64_t first_ticket);
+  // While one lives, the strays of processes that are not enrolled keep their room.
+  class KeptOrphans {
+   public:
+    explicit KeptOrphans(HostCopies& copies);
+    KeptOrphans(const KeptOrphans&) = delete;
+    ~KeptOrphans();
+
+   private:
+    HostCopies& copies_;
+  };
 
   // A number that is above every earlier request's, and below every later one's.
   uint64_t mark_request();
@@ -70,6 +80,8 @@ class HostCopies {
   DonorWatch& watch_;
   std::deque<CopyRegister> registers_;
   std::map<uint64_t, std::vector<Stray>> strays_;  // By the first ticket of an enrolled process.
+  size_t keepers_of_orphans_ = 0;
+  std::vector<CopyRef> orphans_;
   BlindSpell blind_spell_{state_.record};
 };
 

@@ -89,6 +89,9 @@ struct Context : PartitionParts {
   [[nodiscard]] uint64_t revision_of_use() const {
     return map.revision() + (channel.commits_on_touch ? channel.mailbox.asked.load() : 0);
   }
+  [[nodiscard]] bool has_room(Page page) const {
+    return committed(page) && !replicas.is_shared(extent_of(page));
+  }
   // The first from `extent` on that is open or has frames, or `end` if none comes before it.
   [[nodiscard]] Extent next_occupied(Extent extent, Extent end) const {
     const auto open = map.open_extents().lower_bound(extent);
@@ -112,7 +115,7 @@ struct Context : PartitionParts {
   }
 
   // Whether the page may be mapped writable, or lose its protection, before a thread is seen to write it.
-  [[nodiscard]] bool may_dirty(Page page) const { return is_writable(page) && committed(page); }
+  [[nodiscard]] bool may_dirty(Page page) const { return is_writable(page) && has_room(page); }
   [[nodiscard]] bool is_writable(Page page) const {
     return channel.writable.test(page) && !channel.holds.stop(page, /*write=*/true);
   }

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from actors import Actor, Service, assert_no_stall
-from fleets import await_memory, fullest, holds_within, problems
+from fleets import await_memory, fullest, holds_within, loads, problems
 from runs import start_host
 
 ALLOCATE = "thread; repeat; borrow 1; sleep 10000"
@@ -36,6 +36,20 @@ def test_a_small_mremap_overtakes_a_large_one(make_rig):
     job = Actor(make_rig(link="250Mbit"), "job", "fill 32", "thread; repeat; borrow 1 1; sleep 10000", "move",
                 limit="4M")
     assert_no_stall([job], 0, "a small mremap")
+
+
+def test_a_resumed_fork_leaves_the_room_for_repair(make_rig):
+    rig = make_rig(hosts=2, donor_mib=128)
+    await_memory(rig)
+    job, rival = Actor(rig, "job", "fill 16"), Service(rig, "rival", "take 12", host=1)
+    job.tell("child")
+    await_child(job)
+    rig.kill("host0")
+    rival.do("hoard", "thread; repeat; hoard")
+    assert start_host(rig) is None
+    assert job.answer() != "no answer" and job.do("failed-children") == 0
+    rival.do("rest")
+    assert holds_within(10, lambda: sum(loads(rig).values()) <= 2 * 128), loads(rig)
 
 
 @pytest.mark.known_bug("resumed-fork-holds-writes", shows="a write waited", depends_on_timing=True)

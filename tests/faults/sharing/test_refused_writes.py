@@ -53,6 +53,11 @@ def test_an_mlock_that_lacks_room_fails(rig):
     job.do("read")
 
 
+def test_room_that_was_taken_ahead_is_still_given_back_after_an_mlock(rig):
+    Actor(rig, "job", "map 1024", "write 160", "map 1", "lock", "fill 44", commit="touch", commit_limit="232M",
+          reserve="8M", attach="at-once")
+
+
 @pytest.mark.known_bug("huge-mapping-is-partly-local", shows="it was granted in local memory")
 def test_the_end_of_a_huge_mapping_is_limited_too(rig):
     job = Actor(rig, "job", commit="touch", limit="4M")

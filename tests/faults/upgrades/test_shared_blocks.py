@@ -1,13 +1,15 @@
 """Release 0.6.0 has forked processes share blocks on donors. These tests need EARLIER_BUILD to name a build of it."""
 
+import os
 import signal
 from pathlib import Path
 
 import pytest
 
 from calls.test_commit_on_touch import do, start
-from fleets import await_memory, loads, lose
+from fleets import await_memory, holds_within, loads, lose
 from local_cluster import BUILD, MiB
+from runs import ask, next_line, tell
 from upgrades.test_rolling_upgrade import EARLIER_BUILD, Machines, release_of
 
 
@@ -63,11 +65,23 @@ def test_a_pool_that_fits_only_by_sharing_goes_on(rig, old, goes_back):
     finish_pool(parent, 56, 0)
 
 
+def test_rewrites_leave_the_room_for_repair_alone(rig):
+    parent = start_pool(rig, 176, 2)
+    rig.change("host0", BUILD)
+    assert ask(parent, "reap()") == str(-signal.SIGBUS)
+    tell(parent, "write(176, 2)")
+    assert not holds_within(7, lambda: max(loads(rig).values()) > 256 * 2 / 3)
+    [worker] = {each["pid"] for each in rig.partitions()} - {parent.pid}
+    os.kill(worker, signal.SIGKILL)
+    assert next_line(parent) == "None"
+    do(parent, "has(176, 2)")
+
+
 def test_a_shared_block_moves_if_its_donor_has_no_room_for_a_write(rig):
     parent = start_pool(rig, 176, 2)
     for name in rig.donors + rig.hosts:
         rig.change(name, BUILD)
-    for _ in range(2):
+    for _ in range(3):
         rig.add_donor(448)
     rig.await_health()
     await_memory(rig)

@@ -122,7 +122,8 @@ void Processes::tend(const std::function<void()>& meanwhile) {
 }
 
 bool Processes::has_ends_to_tend() const {
-  return restoring_ || services_tender_.has_ends() || batch_tender_.has_ends();
+  return restoring_ || services_tender_.has_ends() || batch_tender_.has_ends() ||
+         services_.ending.use_count() > 1;
 }
 
 void Processes::on_ended(int pidfd) {

@@ -40,6 +40,9 @@ struct HostServices {
   PoolThreads& threads;
   Nursery& nursery;
   UnservedArenas& unserved;
+  // A process that has ended has a copy of this until it has given everything back, which another thread may
+  // delay.
+  std::shared_ptr<int> ending = std::make_shared<int>();
 };
 
 // One process's partition, tied to its descriptors and to the pools.
@@ -73,7 +76,10 @@ class ServedProcess final : private Surroundings, private FaultSource {
   // For a child that was forked before the snapshot with this ticket, which then has only the dirty pages as
   // resident. Its arena has only the stripes whose reports of that fork this daemon read.
   std::optional<Nursery::Birth> bequeath(uint64_t ticket);
-  void mark_ended() { ended_ = true; }
+  void mark_ended() {
+    ended_ = true;
+    ending_ = host_.ending;
+  }
   void on_fleet_change() { wake_for_upkeep(); }
   // The report of a fork cannot be read while the daemon is out of descriptors, and is signalled only once.
   void read_leftover_reports() {
@@ -121,6 +127,7 @@ class ServedProcess final : private Surroundings, private FaultSource {
   [[nodiscard]] bool has_one_visitor() override { return pooled_.has_one_visitor(); }
 
   HostServices& host_;
+  std::shared_ptr<int> ending_;  // Destroyed last.
   Origin origin_;
   std::atomic<int> pid_ = 0;
   Fd pidfd_;  // Set before pid_.

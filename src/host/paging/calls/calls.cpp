@@ -36,7 +36,9 @@ Calls::Calls(Context& context, Loader& loader, Outbox& outbox, Eviction& evictio
       eviction_(eviction),
       repair_(repair),
       charge_(charge),
-      room_(room) {}
+      room_(room) {
+  if (context.channel.holds.forking) lost_snapshot_.emplace(context.fleet.copies);
+}
 
 void Calls::accept() {
   const channel::Mailbox& mailbox = context_.channel.mailbox;
@@ -54,6 +56,11 @@ Instant Calls::step(Outgoing& outgoing, Instant now) {
   if (now - looked_at_ > kLongestBetweenLooks) {
     fork_waits_since_ = kNever;
     if (!snapshot_) repair_wait_.reset();
+  }
+  if (lost_snapshot_ && !call_) {
+    give_up_snapshot_at_ = std::min(give_up_snapshot_at_, now + kLongestBetweenLooks);
+    if (now < give_up_snapshot_at_) return give_up_snapshot_at_;
+    lost_snapshot_.reset();
   }
   if (!call_) return kNever;
   if (resting_until_ == kNever) resting_until_ = now + kRest;
@@ -128,7 +135,8 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
       if (context_.fork == ForkStage::frozen) call.value = snapshot_->ticket();
       return Refusal::none;
     case Kind::fork_end:
-      context_.sole_copy_under_fork = fork_was_granted_ = false;
+      context_.sole_copy_under_fork = false;
+      lost_snapshot_.reset();
       if (context_.fork == ForkStage::handed_over) ration_copies(context_);
       snapshot_.reset();
       repair_wait_.reset();
@@ -158,6 +166,7 @@ Calls::Verdict Calls::commit(Call& call, Instant now) {
   if (awaits_ends(call, now)) return std::nullopt;
   const Verdict verdict = try_commit(call, now);
   if (!verdict || verdict == Refusal::none) return verdict;
+  call.deserves_retry |= room_.give_back_unused();
   if (tries_again(call, *verdict, now)) {
     charge_.expect(0);
     return std::nullopt;
@@ -181,7 +190,7 @@ Calls::Verdict Calls::try_commit(Call& call, Instant now) {
     for (Page page = call.pages.first; page < call.pages.end(); page = first_page_of(extent_of(page) + 1)) {
       if (!context_.committed(page)) missing.push_back(extent_of(page));
     }
-    room_.keep_all();
+    room_.keep(extent_of(call.pages.first), extent_after(call.pages));
     charge_.expect(missing.size());
     if (const Result<> allowed = charge_.check_limits(); !allowed)
       return refuse(call, Refusal::limit, allowed.error());
@@ -357,17 +366,17 @@ Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
 
 Calls::Verdict Calls::try_fork(Call& call, Outgoing& outgoing, Instant now) {
   if (!std::exchange(call.begun, true)) {
-    // Its child exists, and has lost the room that it was granted. So it gets that back as a repair would.
-    const bool is_resumed = fork_was_granted_ && context_.fork != ForkStage::handed_over;
+    // A resumed fork has its child already. It may borrow the room for repair if as much is freed afterwards.
+    Claim claim = charge_.claim();
+    if (context_.channel.holds.forking) claim = lost_snapshot_ ? Claim::repair : Claim::latency;
     snapshot_.reset();
     if (room_.give_back_unused()) charge_.review();
     if (const Result<> allowed = charge_.check_limits(context_.map.count_committed()); !allowed)
       return refuse(call, Refusal::limit, allowed.error());
     auto child = context_.surroundings.expect_child();
     if (!child) return refuse(call, Refusal::host, child.error());
-    if (is_resumed || !repair_wait_)
-      repair_wait_.emplace(context_.replicas, context_.fleet, repair_,
-                           is_resumed ? Claim::repair : charge_.claim(), now);
+    if (context_.channel.holds.forking || !repair_wait_)
+      repair_wait_.emplace(context_.replicas, context_.fleet, repair_, claim, now);
     repair_wait_->renew_hope(now);
     snapshot_.emplace(context_, loader_, outbox_, eviction_, *repair_wait_, std::move(*child), now);
   }
@@ -387,7 +396,7 @@ Calls::Verdict Calls::try_fork(Call& call, Outgoing& outgoing, Instant now) {
     call.value = 0;
     return Refusal::none;
   }
-  fork_was_granted_ |= verdict == Refusal::none;
+  if (verdict) lost_snapshot_.reset();
   return verdict;
 }
 

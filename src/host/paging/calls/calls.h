@@ -91,7 +91,8 @@ class Calls {
   Instant fork_waits_since_ = kNever;
   Instant looked_at_{};
   std::optional<Snapshot> snapshot_;
-  bool fork_was_granted_ = context_.channel.holds.forking;  // And has not ended.
+  std::optional<HostCopies::KeptOrphans> lost_snapshot_;  // An earlier daemon's, until the fork has another.
+  Instant give_up_snapshot_at_ = kNever;                  // If the process is stopped.
 };
 
 }  // namespace farfence::host

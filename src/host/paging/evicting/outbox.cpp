@@ -11,7 +11,8 @@ namespace {
 constexpr Duration kStalledAfter = 2ms;
 constexpr Duration kRedirectAfter = 5ms;  // A change of the map. By then nearly all pages have been stored.
 
-// A copy that release 0.6.0 left shared takes its room at the first write. If its donor has none, it moves.
+// A read-only copy that no Parting has reached takes its room at the first write. If its donor has none, it
+// moves.
 void move_away(Replicas& replicas, Extent extent, wire::CopyId copy, Instant now) {
   ExtentMap& map = replicas.map;
   if (map.settled(extent)) {

@@ -23,7 +23,7 @@ bool WriteRoom::await(const Fault& fault, Instant now) {
   if (is_new || now - need.looked_at > kNeedLasts) {
     need = {.since = now};
     news_ = true;
-    look_ahead_of(fault.page);
+    if (!context_.committed(fault.page)) look_ahead_of(fault.page);
   }
   need.looked_at = now;
   return fault.hinted || need.asked_at < look_at(fault, now).since + kLeastWait || !need.hopeless;
@@ -57,7 +57,7 @@ WriteRoom::Write& WriteRoom::look_at(const Fault& fault, Instant now) {
 bool WriteRoom::fail(const Fault& fault, Instant now) {
   if (signalled_) return false;
   const Extent extent = extent_of(fault.page);
-  const bool has_room = context_.map.committed(extent);
+  const bool has_room = context_.has_room(fault.page);
   const Need& need = has_room ? home_ : needs_.at(extent);
   if (!has_room) given_up_[extent] |= need.in_outage;
   Write& write = writes_.at({fault.thread, fault.page});
@@ -76,6 +76,10 @@ bool WriteRoom::fail(const Fault& fault, Instant now) {
   context_.surroundings.ring_evictor();
   failed_ = fault;
   return true;
+}
+
+void WriteRoom::keep(Extent first, Extent end) {
+  std::erase_if(granted_ahead_, [&](Extent extent) { return extent >= first && extent < end; });
 }
 
 void WriteRoom::forget(Extent first, Extent end) {
@@ -104,7 +108,15 @@ void WriteRoom::look_ahead_of(Page page) {
 }
 
 bool WriteRoom::lacks_room(Extent extent) const {
-  return context_.channel.on_touch.test(extent) && !context_.map.committed(extent);
+  return context_.map.committed(extent) ? context_.replicas.is_shared(extent)
+                                        : context_.channel.on_touch.test(extent);
+}
+
+// A write to a shared extent fails only in a child, and only on full donors. Forks are numbered in order.
+bool WriteRoom::is_owed_room(Extent extent, Refusal refusal) const {
+  const PartitionRecord& record = context_.replicas.record;
+  return context_.replicas.is_shared(extent) &&
+         (refusal != Refusal::capacity || record.extents[extent].shared_since > record.fork);
 }
 
 Instant WriteRoom::step(Instant now) {
@@ -126,7 +138,12 @@ void WriteRoom::begin(Instant now) {
   choose(now);
   if (!busy()) return;
   asked_at_ = now;
-  charge_.expect(asked_.size());
+  const auto is_shared = [&](Extent extent) { return context_.replicas.is_shared(extent); };
+  if (std::ranges::any_of(asked_, is_shared)) {
+    std::erase_if(asked_, std::not_fn(is_shared));
+    parting_.emplace(context_.replicas, context_.fleet, asked_, charge_.claim());
+  }
+  charge_.expect(parting_ ? 0 : asked_.size());
   if (const Result<> allowed = charge_.check_limits(); !allowed)
     return end(Refusal::limit, allowed.error(), now);
   step(now);
@@ -151,6 +168,7 @@ void WriteRoom::choose(Instant now) {
 }
 
 std::optional<Refusal> WriteRoom::ask(Instant now) {
+  if (parting_) return parting_->step(now);
   if (!commitment_)
     commitment_.emplace(context_.map, context_.replicas.grants, context_.fleet, asked_, charge_.claim());
   // At every step, since a call may have released them meanwhile.
@@ -158,9 +176,12 @@ std::optional<Refusal> WriteRoom::ask(Instant now) {
 }
 
 void WriteRoom::end(Refusal verdict, const std::string& cause, Instant now) {
+  const bool were_shared = parting_.has_value();
   commitment_.reset();
+  parting_.reset();
   for (const Extent extent : asked_) {
     if (verdict == Refusal::none) given_up_.erase(extent);
+    if (were_shared) continue;
     if (verdict != Refusal::none || !context_.channel.on_touch.test(extent)) {
       release(extent);
     } else if (!needs_.contains(extent)) {
@@ -196,8 +217,10 @@ void WriteRoom::note_refusal(Extent extent, Need& need, Instant now) {
         fleet.balancer.spread_room(fleet.room.ceiling_if_even(charge_.claim()), context_.map.wanted());
     need.in_outage = fleet.room.is_short_by_an_outage();
   }
-  if (const auto earlier = given_up_.find(extent);
-      earlier != given_up_.end() && (earlier->second || !need.in_outage)) {
+  if (is_owed_room(extent, need.refusal)) {
+    need.hopeless = false;
+  } else if (const auto earlier = given_up_.find(extent);
+             earlier != given_up_.end() && (earlier->second || !need.in_outage)) {
     need.hopeless = true;
   } else if (need.refusal == Refusal::replicas) {
     need.hopeless = now - need.since >= kPatienceWithOutage;

@@ -4,6 +4,7 @@
 
 #include "host/paging/room/charge.h"
 #include "host/replicas/commitment.h"
+#include "host/replicas/parting.h"
 
 namespace farfence::host {
 
@@ -31,7 +32,7 @@ class WriteRoom {
   // For a write to a page that held nothing.
   void look_ahead_of(Page page);
   // A commit call counts on the room that its extents have, so none may be given back.
-  void keep_all() { granted_ahead_.clear(); }
+  void keep(Extent first, Extent end);
   // Of the room that was granted ahead of writes. Returns whether there was any.
   bool give_back_unused();
   // These extents have been released.
@@ -68,6 +69,7 @@ class WriteRoom {
   };
 
   [[nodiscard]] bool lacks_room(Extent extent) const;
+  [[nodiscard]] bool is_owed_room(Extent extent, channel::Refusal refusal) const;
   Write& look_at(const Fault& fault, Instant now);
   void choose(Instant now);
   std::optional<channel::Refusal> ask(Instant now);
@@ -86,6 +88,7 @@ class WriteRoom {
   std::vector<Extent> asked_;
   Instant asked_at_{};
   std::optional<Commitment> commitment_;
+  std::optional<Parting> parting_;  // In place of that, if they are shared.
   Extent looked_ahead_of_ = kArenaExtents;
   Instant sparing_until_{};  // After a refusal, extents are asked for singly, and none ahead.
   Fault failed_;             // The last write that did.
