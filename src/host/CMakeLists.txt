@@ -58,6 +58,7 @@ add_library(farfence_pager STATIC
   replicas/extent_map.cpp
   replicas/grants.cpp
   replicas/inquest.cpp
+  replicas/parting.cpp
   replicas/repair.cpp
   state/records.cpp)
 target_link_libraries(farfence_pager PUBLIC
