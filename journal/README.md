@@ -9,10 +9,12 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 |---|---|
 | [memory-mechanism](memory-mechanism.md) | Far memory is private anonymous memory under userfaultfd |
 | [held-pages](held-pages.md) | Pages that the kernel holds without a pin are found by trying to migrate them |
+| [lent-priority](lent-priority.md) | The daemon lends priority to an evictor that is starved in the kernel's locks |
 | [uncounted-moves](uncounted-moves.md) | The kernel's count of moved pages is not trusted |
 | [failed-accesses](failed-accesses.md) | A handler of `SIGBUS` may retry a failed access, or leave, but not skip it |
 | [resumed-forks](resumed-forks.md) | A child outlives its snapshot, because its parent stands still |
-| [commit-on-touch](commit-on-touch.md) | Room is taken at the first write, and relatives share it until they differ |
+| [commit-on-touch](commit-on-touch.md) | Room is taken at the first write |
+| [room-for-children](room-for-children.md) | A child of `fork` gets room of its own |
 | [holds](holds.md) | A memory call holds other threads' faults, so it is one step |
 | [memory-tie](memory-tie.md) | Every address space holds its own userfaultfd |
 | [restart](restart.md) | The host daemon survives its own death by storing almost nothing |
@@ -61,6 +63,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [miss-curves](miss-curves.md) | Where miss curves come from |
 | [controller](controller.md) | Floors first, then weighted slowdown, with smoothing and hysteresis |
 | [benefit](benefit.md) | A job takes a service's frames only for a measured gain |
+| [cgroup-account](cgroup-account.md) | One account for each memory cgroup |
 | [waits](waits.md) | Where a miss's time goes, and who is to blame |
 | [explain](explain.md) | What `explain` shows at the quota |
 | [turns](turns.md) | Jobs that thrash together take turns |
@@ -70,6 +73,8 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [shrinking](shrinking.md) | How neighbours hand frames to a new reservation |
 | [debts](debts.md) | Pages that arrive without a frame are their own run's debt |
 | [run-records](run-records.md) | A run is admitted once |
+| [ties](ties.md) | A lock keeps a run alive |
+| [lasting-terms](lasting-terms.md) | A run keeps what it was granted |
 
 ## Programs
 
