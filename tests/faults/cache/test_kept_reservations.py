@@ -120,7 +120,8 @@ def test_or_if_the_service_listens(rig, launchers_orders):
     wait_until(lambda: reserved_mib(rig, graph) == 40, 3 if "listen" in launchers_orders else 30, what="it to own it")
     assert_comes_to(graph.mib, 40)
     restart_host(rig)
-    assert reserved_mib(rig, graph) == 40
+    [listed] = wait_until(lambda: [each for each in rig.partitions() if each["pid"] == graph.pid])
+    assert listed["reserved_bytes"] == 40 << 20
 
 
 def test_a_service_that_was_taken_for_a_launcher_while_it_loaded_gets_it_back(rig):

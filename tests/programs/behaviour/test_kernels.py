@@ -158,6 +158,8 @@ def test_pages_leave_beside_jobs_that_get_no_core(small_cluster):
 
 
 def test_a_new_daemon_takes_back_the_priority_that_the_last_one_lent(small_cluster):
+    if execute(["chrt", "--fifo", "1", "true"], check=False).returncode != 0:
+        pytest.skip("needs real-time priority")
     job = small_cluster.start(["chrt", "--batch", "0", sys.executable, "-c", "input('\\n')"], attach="at-once")
     assert job.stdout.readline()
     evictor = int(evictors_of(job.pid)[0].name)
