@@ -9,6 +9,7 @@
 **Fix.** Their sockets differ. An owner that uses under half of the reservation now yields if it neither listens nor has a socket of the network, while a larger program that the run started listens and could use the cache. It takes the reservation back if it later listens itself, or becomes the larger.
 
 Our first rule asked for no size, and was final. A model that tested it showed a service that started a small exporter while it loaded, and so lost its reservation for good.
+The second called the loan in when the borrower ended. Another model showed that the launcher's next service then never became the owner. So only the lender's own growth counts now.
 
 | Other rule | Why not |
 |---|---|

@@ -132,6 +132,20 @@ def test_a_service_that_was_taken_for_a_launcher_while_it_loaded_gets_it_back(ri
     wait_until(lambda: reserved_mib(rig, graph) == 40, what="the service to get it back")
 
 
+def test_a_busy_launchers_next_service_gets_it_too(rig):
+    launcher = Tenant(rig, "service", "fill 18", "serve", reserve="40M")
+    for _ in range(2):
+        launcher.do(f"shell (echo listen; echo fill 32; echo serve; sleep 600) | {TENANT} > /dev/null &")
+
+        def services_with_it():
+            return [each["pid"] for each in wait_until(rig.partitions)
+                    if each["pid"] != launcher.pid and each["reserved_bytes"] == 40 << 20]
+
+        [service] = wait_until(services_with_it, what="the service to get it")
+        os.kill(service, signal.SIGKILL)
+        wait_until(lambda: not services_with_it())
+
+
 def test_a_service_that_listens_stays_the_owner_though_its_helper_does_too(rig):
     graph = Tenant(rig, "service", "fill 18", "serve", "listen", reserve="40M")
     graph.do(f"shell echo 0; exec {TENANT}", "listen", "fill 64", "serve")

@@ -76,10 +76,11 @@ bool goes_by(std::string_view name, std::string_view comm, std::string_view cmdl
 void Owners::call_in_loans(CacheRun& cache, const Family& family) {
   for (const auto& lender : family) {
     const int pid = lender->pid();
-    const auto loan = borrowers_.find(pid);
-    if (loan == borrowers_.end() ||
-        (size_of(pid, family) <= size_of(loan->second, family) && reach_of(pid) != Reach::listening))
-      continue;
+    const auto loan = loans_.find(pid);
+    if (loan == loans_.end()) continue;
+    const uint64_t borrowers_size = size_of(loan->second.borrower, family);
+    const bool has_outgrown = size_of(pid, family) > std::max(borrowers_size, loan->second.borrowers_size);
+    if (!has_outgrown && reach_of(pid) != Reach::listening) continue;
     std::vector<int> others;
     for (const auto& process : family) {
       if (process != lender) others.push_back(process->pid());
@@ -88,14 +89,14 @@ void Owners::call_in_loans(CacheRun& cache, const Family& family) {
     cache.let_own(others, false);
     if (cache.ownership().owner != pid) continue;
     cache.let_own(others, true);
-    borrowers_.erase(loan);
+    loans_.erase(loan);
   }
 }
 
 Instant Owners::tick(Instant now) {
   std::map<const Run*, Family> families;
   const Family all = processes_.list();
-  std::erase_if(borrowers_, [&](const auto& loan) { return size_of(loan.first, all) == 0; });
+  std::erase_if(loans_, [&](const auto& loan) { return size_of(loan.first, all) == 0; });
   for (const auto& process : all) families[process->origin().run.get()].push_back(process);
   auto known = std::exchange(helpers_, {});
   for (const auto& [run, family] : families) {
@@ -113,7 +114,7 @@ Instant Owners::tick(Instant now) {
     if (helpers.size() != before && only_waits_for_children((*owner)->origin().replicas->record.client)) {
       run->cache->let_own({ownership.owner}, false);
     } else if (const std::optional<int> borrower = find_borrower(ownership, family)) {
-      borrowers_[ownership.owner] = *borrower;
+      loans_[ownership.owner] = {*borrower, size_of(*borrower, family)};
       run->cache->let_own({ownership.owner}, false);
     }
     std::erase_if(helpers,

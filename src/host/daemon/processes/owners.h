@@ -20,6 +20,11 @@ class Owners {
  private:
   using Family = std::vector<std::shared_ptr<ServedProcess>>;
 
+  struct Loan {
+    int borrower = 0;
+    uint64_t borrowers_size = 0;  // At the start. Its end does not make a launcher the service.
+  };
+
   void call_in_loans(CacheRun& cache, const Family& family);
 
   const Runs& runs_;
@@ -27,7 +32,7 @@ class Owners {
   // By an owner's pid: its rivals that were first seen while it did more than wait. A later wait is no reason
   // to yield to those.
   std::map<int, std::set<int>> helpers_;
-  std::map<int, int> borrowers_;  // By the lender's pid.
+  std::map<int, Loan> loans_;  // By the lender's pid.
 };
 
 // `name` is that of the process, as `ps -e` shows it, or the first words of its command. Directories do not
