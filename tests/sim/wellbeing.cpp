@@ -5,28 +5,39 @@
 namespace farfence::sim {
 namespace {
 
-// By the theorem of Gale and Ryser, and not by the product's own arithmetic: what the largest domains cannot
-// hold, at one copy of each extent, must fit in the others.
-bool could_hold(const World& world, uint64_t extents, uint64_t thirds) {
-  std::array<uint64_t, Promises::DonorSet().size()> room{};
+using RoomOfDomains = std::array<int64_t, Promises::DonorSet().size()>;
+
+// How many more extents of two copies would fit. Negative if not even these do. By the theorem of Gale and
+// Ryser, and not by the product's own arithmetic: what the largest domains cannot hold, at one copy of each
+// extent, must fit in the others.
+int64_t extents_to_spare(RoomOfDomains room, int64_t extents, int64_t thirds) {
+  std::ranges::sort(room, std::greater());
+  const int64_t total = std::accumulate(room.begin(), room.end(), int64_t{0});
+  const int64_t free = total - (2 * extents) - thirds;
+  if (free < 0 || total - room[0] - room[1] < thirds) return -1;
+  return std::min(free / 2, total - room[0] - extents - thirds);
+}
+
+bool could_hold(const World& world, int64_t extents, int64_t thirds) {
+  RoomOfDomains room{};
   for (const DonorNode& donor : world.donors) {
     if (donor.store() != nullptr && !donor.store()->draining())
       room.at(donor.plan().domain) += donor.store()->capacity_extents();
   }
-  std::ranges::sort(room, std::greater());
-  const uint64_t total = std::accumulate(room.begin(), room.end(), uint64_t{0});
-  return total >= (2 * extents) + thirds && total - room[0] >= extents + thirds &&
-         total - room[0] - room[1] >= thirds;
+  return extents_to_spare(room, extents, thirds) >= 0;
+}
+
+host::ExtentSums sums_of(const World& world) {
+  host::ExtentSums all;
+  for (const HostNode& host : world.hosts) all += host.daemon()->fleet.sums();
+  return all;
 }
 
 }  // namespace
 
 std::string neglected_copies(const World& world) {
-  host::ExtentSums all;
-  for (const HostNode& host : world.hosts) {
-    if (host.daemon() == nullptr) return "a daemon is away";
-    all += host.daemon()->fleet.sums();
-  }
+  if (!std::ranges::all_of(world.hosts, &HostNode::daemon)) return "a daemon is away";
+  const host::ExtentSums all = sums_of(world);
   if (all.single != 0 && could_hold(world, all.committed, 0))
     return fmt::format("{} of {} extents lack a second copy", all.single, all.committed);
   if (!could_hold(world, all.committed, all.thirds)) return {};
@@ -40,16 +51,19 @@ std::string neglected_copies(const World& world) {
 }
 
 std::string wasted_room(const World& world) {
-  FleetTable empty;
   FleetTable table;
-  int64_t copies = 0;
   for (const DonorNode& donor : world.donors) {
-    empty.donors.push_back({.domain = donor.plan().domain, .capacity = donor.store()->capacity_extents()});
-    table.donors.emplace_back(empty.donors.back()).copies = donor.store()->committed_extents();
-    copies += donor.store()->committed_extents();
+    table.donors.push_back({.domain = donor.plan().domain,
+                            .capacity = donor.store()->capacity_extents(),
+                            .copies = donor.store()->committed_extents()});
   }
+  const Ceiling ceiling = Room(table).ceiling_if_even(Claim::latency);
+  RoomOfDomains room{};
+  for (const FleetTable::Donor& donor : table.donors)
+    room.at(donor.domain) += ceiling.extents_of(donor.capacity);
+  const host::ExtentSums all = sums_of(world);
   const auto left = static_cast<int64_t>(Room(table).extents_left(Claim::latency));
-  const int64_t afresh = static_cast<int64_t>(Room(empty).extents_left(Claim::latency)) - (copies + 1) / 2;
+  const int64_t afresh = extents_to_spare(room, all.committed, all.thirds);
   // Each donor's ceiling is rounded down to whole copies.
   if (2 * (afresh - left) <= std::ssize(world.donors)) return {};
   return fmt::format("the fleet grants {} extents, and a fresh one {}", left, afresh);
