@@ -17,4 +17,4 @@
 - `test_donors_rescue_second_copies_before_third_ones` in `tests/faults/repair/test_room_for_thirds.py`
 - `test_third_copies_leave_room_for_the_second_ones_of_an_absent_host` in `tests/faults/repair/test_room_for_thirds.py`
 - `TheLastRoomGoesToASecondCopyBeforeAThird` and the next two in `src/donor/rescue_test.cpp`
-- `simulator.racks`
+- `simulator.racks.thirds`

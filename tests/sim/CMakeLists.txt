@@ -30,9 +30,13 @@ add_test(NAME simulator.racks.touch COMMAND simulator 15500000001 $<IF:$<BOOL:${
 add_test(NAME simulator.three.full COMMAND simulator 3000031315 1)
 add_test(NAME simulator.reserved.three COMMAND simulator 6000000540 1)
 add_test(NAME simulator.forks.refused COMMAND simulator 6500000105 1)
+# Third copies that must give way, and a write to lost memory that gets no place.
+add_test(NAME simulator.racks.thirds COMMAND simulator 15000000082 4)
+add_test(NAME simulator.racks.lost COMMAND simulator 15000000052 1)
 set_tests_properties(simulator simulator.echoes simulator.sieges simulator.forgers simulator.touch
   simulator.reserved simulator.reserved.touch simulator.forks simulator.forks.touch simulator.brim
   simulator.three simulator.three.sieges simulator.three.forgers simulator.three.full
-  simulator.reserved.three simulator.forks.refused simulator.racks simulator.racks.touch PROPERTIES LABELS unit)
+  simulator.reserved.three simulator.forks.refused
+  simulator.racks simulator.racks.touch simulator.racks.thirds simulator.racks.lost PROPERTIES LABELS unit)
 
 farfence_fuzz_test(host_fuzz SOURCES host_fuzz.cpp LIBRARIES farfence_sim)

@@ -10,7 +10,8 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 # The first of each kind, and as many as CTest runs.
-SEEDS = {1: 500, 400_000_001: 60, 500_000_001: 300, 1_000_000_001: 40, 3_000_000_001: 200, 15_000_000_001: 40}
+SEEDS = {1: 500, 400_000_001: 60, 500_000_001: 300, 1_000_000_001: 40, 3_000_000_001: 200, 15_000_000_001: 40,
+         15_000_000_082: 4}
 
 
 @dataclass(frozen=True)
