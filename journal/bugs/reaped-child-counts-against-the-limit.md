@@ -6,7 +6,7 @@
 
 **Cause.** The daemon drops a `Charge` only when it has tended the process's end. It waits for that before it refuses for lack of capacity, but not before it refuses for a limit.
 
-**Fix.** An allocation or a fork that is refused for a limit waits for the ends that are due, and is tried again.
+**Fix.** An allocation or a fork that is refused for a limit waits for the ends that are due, and is tried again. That alone still failed 5 of 20 runs under load, so an end is now due until no thread of the daemon refers to the process.
 
 **Cost.** Such a refusal can come later while other processes are ending.
 
