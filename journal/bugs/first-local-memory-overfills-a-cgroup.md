@@ -10,7 +10,7 @@ In a cgroup of 64 MiB, a reservation of 53 is granted, and its service is killed
 
 **Fix.** A reservation must fit beside its cgroup's local memory. One that does not is refused. If local memory grows later, the run is paged as if it had none, and status shows `RESERVATION_SHORT`.
 
-**Cost.** Some reservations that 0.6.0 granted are refused.
+**Cost.** Some reservations that 0.6.0 granted are refused. One is also dropped once local memory brings it within a sixteenth of the limit, even if it is full and 0.6.0 would have got by.
 
 **Still open.** Many small workers can still overfill a cgroup, and no fix was built. Early memory never becomes far, so attaching a worker later frees nothing. Either that memory must move at attaching, or runs in cgroups must attach at once.
 

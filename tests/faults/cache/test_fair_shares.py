@@ -1,7 +1,5 @@
 """No run's habits take a neighbour's fair share, or more than the host has."""
 
-import time
-
 import pytest
 
 from actors import Actor, Service
@@ -67,6 +65,14 @@ def test_a_service_with_little_work_keeps_its_pages_from_a_job_that_would_gain_l
     assert_comes_to(service.mib, 99)
     Actor(rig, "job", "fill 300", "thread; repeat; read-any 0 200; sleep 10000")
     assert_keeps(service.mib, 93, seconds=30)
+
+
+@pytest.mark.known_bug("running-service-keeps-cold-pages", shows="it got only", depends_on_timing=True)
+def test_a_service_that_uses_few_of_its_pages_leaves_the_rest_to_a_job(make_rig):
+    rig = make_rig(cache="128M")
+    Service(rig, "service", "fill 100", "thread; repeat; read-any 1 16; sleep 5000")
+    job = Actor(rig, "job", "fill 300", "thread; repeat; read-any 0 200; sleep 10000")
+    assert_comes_to(job.mib, 48, patience=20)
 
 
 def test_a_parent_that_only_waits_leaves_a_divided_reservation_to_its_workers(make_rig):

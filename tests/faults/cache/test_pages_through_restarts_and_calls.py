@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from actors import Actor, Service
 from cache.test_reservations_in_cgroups import SERVE
 from fleets import holds_within
