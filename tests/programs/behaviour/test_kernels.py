@@ -132,7 +132,7 @@ def waits_for_locks(pid):
 def test_pages_leave_beside_jobs_that_get_no_core(small_cluster):
     """Two jobs are starved by their policy, and two by their cgroup. Each round catches them at another point."""
     group = Path("/sys/fs/cgroup/idle")
-    group.mkdir()
+    group.mkdir(exist_ok=True)
     (group.parent / "cgroup.subtree_control").write_text("+cpu")
     (group / "cpu.idle").write_text("1")
     Path("/proc/sys/kernel/sched_autogroup_enabled").write_text("0")
