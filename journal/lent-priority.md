@@ -28,6 +28,20 @@ We read the reclaim path of Linux 6.12, and listed where 7.3's memory code looks
 Once an order is 10 ms late, the daemon reads the state and the kernel stack of that process's evictors. One that is ready to run, and inside `lru_cache_disable`, gets the lowest real-time priority, and then its own policy back.
 Waiters get it too, since the mutex is handed to them. Outside the locks a job goes at its own pace. The daemon rests four times as long as it has looked and lent, up to 100 ms.
 
+## Results
+
+A reserved service and the daemons share two cores of an emulated guest. Two scans and four busy programs share the third. Each figure is the service's longest access in one run of 25 s, on a busy machine.
+
+| The scans | Linux | Without loans, s | With |
+|---|---|--:|--:|
+| `SCHED_IDLE` | 6.12 | 4.2 | 0.07 |
+| `SCHED_IDLE` | 6.18 | 3.6, 3.9 | 0.35 |
+| `nice -n 19` | 6.18 | 1.2 | 0.39, 0.79, 1.11 |
+| Ordinary | | 0.46, 1.16 | 0.54 |
+
+So only the waits of several seconds are shown to be gone. Beside niced scans, waits of over 0.2 s added up to 0.4-3.6 s, from 9. **We have not found what causes the rest.** In three runs with loans, none of 150 samples
+had the service's evictor waiting for the mutex, against 16 of 50 without. About 20 had it waiting for a core, and 12 for its own grace period. The guest also gave waits of up to 0.36 s before the busy programs began.
+
 ## Costs and limits
 
 - A service still waits for each starved holder to be noticed: 10-20 ms by design, or 100 more on a host that was idle.

@@ -8,4 +8,6 @@
 
 **Fix.** The host daemon [lends such a thread priority](../lent-priority.md). That page has the costs and the limits.
 
+**What is left.** Beside niced scans the service still [waited up to 1.1 s](../lent-priority.md#results) in that guest, for a cause that we have not found.
+
 **Tests.** `test_pages_leave_beside_jobs_that_get_no_core` in `tests/programs/behaviour/test_kernels.py`, where the writer waited for over 12 s without the fix. Beside it is `test_a_new_daemon_takes_back_the_priority_that_the_last_one_lent`.

@@ -15,6 +15,8 @@ Held pages tend to be offered again together, so after a row of them it keeps an
 | Wait longer between offers | Brief pins would add up against the headroom |
 | A test that answers for each page | [One is unsafe, and the other slow](../lent-priority.md#tests-that-need-no-such-lock) |
 
-**Cost.** FIGURES Pages that are held densely and at random can take more than a test each when they are first offered.
+**Cost.** That program now takes 5.3-6.1 s, in six runs at a load of 120-230 on 32 cores. With the held pages in one row it takes 7.1-8.6 s there, against 7.6 before this fix and 1.7 on 0.6.0, in one run each.
+Pages that are held densely and at random can take more than a test each when they are first offered.
 
 **Tests.** `test_scattered_in_a_pipe_they_keep_no_others` in `tests/programs/behaviour/test_held_pages.py`, and the unit tests `HeldPages.*`.
+The first used to count a scan's first pages, and failed 3 runs of 40 with the fix. The cache keeps some of those even when none is held: up to 32 were seen. It now counts in mid-scan.
