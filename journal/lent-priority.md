@@ -39,7 +39,7 @@ A reserved service and the daemons share two cores of an emulated guest. Two sca
 | `nice -n 19` | 6.18 | 1.2 | 0.39, 0.79, 1.11 |
 | Ordinary | | 0.46, 1.16 | 0.54 |
 
-So only the waits of several seconds are shown to be gone. Beside niced scans, waits of over 0.2 s added up to 0.4-3.6 s, from 9. **We have not found what causes the rest.** In three runs with loans, none of 150 samples
+Beside niced scans, waits of over 0.2 s added up to 0.4-3.6 s, from 9. **On Linux 6.18 [the bug is still open](bugs/low-priority-job-stalls-a-reserved-service.md).** In three runs with loans, none of 150 samples
 had the service's evictor waiting for the mutex, against 16 of 50 without. About 20 had it waiting for a core, and 12 for its own grace period. The guest also gave waits of up to 0.36 s before the busy programs began.
 
 ## Costs and limits
@@ -48,4 +48,4 @@ had the service's evictor waiting for the mutex, against 16 of 50 without. About
 - What is left of a loan after the locks runs the evictor's own code, ahead of ordinary threads and outside its cgroup's quota. An assistant that starts just then has nice 0 until it ends.
 - A daemon that is killed or stopped during a loan leaves the priority in place until it, or the next one, runs.
 - Nothing is lent without `CAP_SYS_NICE`, in a cgroup of version 1 that has no real-time budget, or if the kernel shows no stacks. The test of memory that was mapped before attaching is no order, and gets no loan.
-- It does not help against [a real-time thread](bugs/real-time-thread-stalls-writers.md), nor against an unpaged program that is starved in the same locks.
+- It does not help against [a real-time thread](bugs/real-time-thread-stalls-writers.md), nor against an unpaged program that is starved in the same locks, or any thread that delays the grace period.

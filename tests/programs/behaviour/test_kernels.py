@@ -128,8 +128,14 @@ def waits_for_locks(pid):
             if "lru_cache_disable" in stack or "lru_add_drain_all" in stack}
 
 
-@pytest.mark.guest("6.18")
-def test_pages_leave_beside_jobs_that_get_no_core(small_cluster):
+@pytest.mark.parametrize("kernel", [
+    pytest.param("6.12", marks=pytest.mark.guest("6.12")),
+    pytest.param("6.18", marks=[
+        pytest.mark.guest("6.18"),
+        pytest.mark.known_bug("low-priority-job-stalls-a-reserved-service", shows="release the locks",
+                              depends_on_timing=True)]),
+])
+def test_pages_leave_beside_jobs_that_get_no_core(small_cluster, kernel):
     """Two jobs are starved by their policy, and two by their cgroup. Each round catches them at another point."""
     group = Path("/sys/fs/cgroup/idle")
     group.mkdir(exist_ok=True)
