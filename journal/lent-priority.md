@@ -28,10 +28,24 @@ We read the reclaim path of Linux 6.12, and listed where 7.3's memory code looks
 Once an order is 10 ms late, the daemon reads the state and the kernel stack of that process's evictors. One that is ready to run, and inside `lru_cache_disable`, gets the lowest real-time priority, and then its own policy back.
 Waiters get it too, since the mutex is handed to them. Outside the locks a job goes at its own pace. The daemon rests four times as long as it has looked and lent, up to 100 ms.
 
+## Results
+
+A reserved service and the daemons share two cores of an emulated guest. Two scans and four busy programs share the third. Each figure is the service's longest access in one run of 25 s, on a busy machine.
+
+| The scans | Linux | Without loans, s | With |
+|---|---|--:|--:|
+| `SCHED_IDLE` | 6.12 | 4.2 | 0.07 |
+| `SCHED_IDLE` | 6.18 | 3.6, 3.9 | 0.35 |
+| `nice -n 19` | 6.18 | 1.2 | 0.39, 0.79, 1.11 |
+| Ordinary | | 0.46, 1.16 | 0.54 |
+
+Beside niced scans, waits of over 0.2 s added up to 0.4-3.6 s, from 9. **On Linux 6.18 [the bug is still open](bugs/low-priority-job-stalls-a-reserved-service.md).** In three runs with loans, none of 150 samples
+had the service's evictor waiting for the mutex, against 16 of 50 without. About 20 had it waiting for a core, and 12 for its own grace period. The guest also gave waits of up to 0.36 s before the busy programs began.
+
 ## Costs and limits
 
 - A service still waits for each starved holder to be noticed: 10-20 ms by design, or 100 more on a host that was idle.
 - What is left of a loan after the locks runs the evictor's own code, ahead of ordinary threads and outside its cgroup's quota. An assistant that starts just then has nice 0 until it ends.
 - A daemon that is killed or stopped during a loan leaves the priority in place until it, or the next one, runs.
 - Nothing is lent without `CAP_SYS_NICE`, in a cgroup of version 1 that has no real-time budget, or if the kernel shows no stacks. The test of memory that was mapped before attaching is no order, and gets no loan.
-- It does not help against [a real-time thread](bugs/real-time-thread-stalls-writers.md), nor against an unpaged program that is starved in the same locks.
+- It does not help against [a real-time thread](bugs/real-time-thread-stalls-writers.md), nor against an unpaged program that is starved in the same locks, or any thread that delays the grace period.
