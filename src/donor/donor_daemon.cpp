@@ -11,6 +11,7 @@
 #include "base/thread_room.h"
 #include "base/units.h"
 #include "donor/server.h"
+#include "donor/store/file_names.h"
 #include "donor/store/store_file.h"
 #include "donor/store_watch.h"
 #include "donor/trustee.h"
@@ -26,13 +27,25 @@ namespace {
 
 uint32_t extents_of(const DonorOptions& options) { return options.capacity_bytes / kExtentBytes; }
 
+// One that is at its path is let go until the donor serves, so that removing a refused store does remove it.
+int store_to_go_on_from(const DonorOptions& options) {
+  Trustee& trustee = Trustee::instance();
+  if (is_at(Fd(dup(trustee.held("store"))), options.store_path)) trustee.release("store");
+  return trustee.held("store");
+}
+
+std::string with_advice(const std::string& cause) {
+  if (Trustee::instance().held("store") < 0) return cause;
+  return cause + ". It has left its path, and systemd holds it; to give it up, stop the unit";
+}
+
 TmpfsMedium::Options medium_options(const DonorOptions& options) {
   return {.length = layout::bytes_for(extents_of(options)),
           .claim = claim_of(options.cluster_keys.held().front()->key, options.listen, options.name),
           .bounds = own_memory_bounds(),
           .has_hidden_cgroups = has_hidden_cgroups(),
           .unbacked = options.unbacked,
-          .left_file = Trustee::instance().held("store")};
+          .left_file = store_to_go_on_from(options)};
 }
 
 // Any user could bind a port that was free for a moment.
@@ -116,7 +129,7 @@ void keep_memory(Store& store, TmpfsMedium& medium, const std::stop_token& stop)
 
 auto about_store(const DonorOptions& options) {
   return [&](const std::string& cause) {
-    return fmt::format("cannot use the store {}: {}", options.store_path.string(), cause);
+    return fmt::format("cannot use the store {}: {}", options.store_path.string(), with_advice(cause));
   };
 }
 
@@ -142,7 +155,7 @@ uint64_t memory_needed(const DonorOptions& options) {
 }
 
 Result<> check_store(const DonorOptions& options) {
-  return TmpfsMedium::check(options.store_path, medium_options(options));
+  return TmpfsMedium::check(options.store_path, medium_options(options)).map_error(with_advice);
 }
 
 Result<> run_donor(const DonorOptions& options, const std::function<void(Address)>& on_ready) {

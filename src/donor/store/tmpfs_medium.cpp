@@ -63,7 +63,7 @@ Fd left_store(const TmpfsMedium::Options& options) {
 
 Result<Fd> lock_store(const std::filesystem::path& path, const TmpfsMedium::Options& options) {
   Fd left = left_store(options);
-  if (!left || is_at(left, path)) return open_locked(path, strangers_at(path, options.claim));
+  if (!left) return open_locked(path, strangers_at(path, options.claim));
   if (flock(left.get(), LOCK_EX | LOCK_NB) != 0) return fail("another donor is using it");
   return left;
 }

@@ -268,6 +268,21 @@ def test_under_their_units_stores_outlast_a_kill_in_the_moment_of_their_deletion
     assert ask(program, "check") == RIGHT
 
 
+def test_under_its_unit_a_store_that_was_refused_can_be_removed(managed_pair):
+    rig = managed_pair
+    rig._stop_sampling()  # It would object to a donor that ends by itself.
+    rig.kill("donor0")
+    rig.revive("donor0")
+    rig.kill("donor0")
+    refused = rig.store("donor0").stat()
+    rig.store("donor0").chmod(0o666)
+    rig.start_node("donor0")
+    assert rig.await_exit("donor0") == 1
+    rig.start_node("donor0", empty=True)
+    wait_until(rig.store("donor0").exists)
+    assert not os.path.samestat(rig.store("donor0").stat(), refused)
+
+
 @pytest.mark.known_bug("nameless-stores-die-with-their-donors", shows="lost its pages")
 def test_donors_are_killed_while_their_stores_have_no_name_and_no_room_for_a_copy(mount_tmpfs, pair):  # noqa: F811
     mounts = [mount_tmpfs(140) for _ in pair.donors]
