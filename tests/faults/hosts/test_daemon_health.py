@@ -55,10 +55,10 @@ def stopped(pid, threads):
 
 
 @pytest.mark.parametrize("node, threads", [
-    ("host0", "urgent"), ("host0", "standby"), ("donor0", "donor-control"), ("donor0", "donor-urgent"),
-    ("donor0", "donor-bulk")])
+    ("host0", "urgent"), ("host0", "bulk"), ("host0", "standby"),
+    ("donor0", "donor-control"), ("donor0", "donor-urgent"), ("donor0", "donor-bulk")])
 def test_a_daemon_reports_to_the_watchdog_only_while_no_thread_hangs(make_rig, node, threads):
-    rig = make_rig(donors=2, donor_mib=16)
+    rig = make_rig(donors=2, donor_mib=128)
     with ServiceManager(rig.dir / "notify") as manager:
         def reports_within(seconds):
             before = manager.watchdog_reports
@@ -66,10 +66,14 @@ def test_a_daemon_reports_to_the_watchdog_only_while_no_thread_hangs(make_rig, n
 
         rig.wrap(node, manager.prefix)
         rig.restart(node)
+        rig.await_health()
+        job = Actor(rig, "job", "fill 32", "read", limit="4M")
         wait_until(lambda: manager.watchdog_reports > 3, PATIENCE, what="an idle daemon to go on reporting")
         with stopped(rig.pid(node), threads):
-            wait_until(lambda: not reports_within(3), what="its reports to end")
+            job.tell("read")
+            assert holds_within(6, lambda: not reports_within(3)), "it still reports that it is well"
         assert reports_within(PATIENCE)
+        assert job.answer() == 0
 
 
 def owners_in(path):

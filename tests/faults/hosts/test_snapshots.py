@@ -60,7 +60,7 @@ def test_a_second_run_stops_though_its_daemon_restarts_before_it_reaches_a_donor
     rig.cut(["guest"], rig.donors)
     machine.go_back_to("snapshot")
     assert machine.ask("kill the daemon") == "the daemon has ended"
-    heard = rig.counter("host_heartbeats")
+    heard = sum(donor["counters"]["host_heartbeats"] for donor in rig.status_of_all_donors()["donors"])
     rig.heal()
     wait_until(lambda: "was set back" in machine.console() or rig.counter("host_heartbeats") > heard, PATIENCE)
     assert "was set back" in machine.console(), "donors took the snapshot for the host"

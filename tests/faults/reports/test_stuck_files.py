@@ -42,5 +42,6 @@ def test_the_metrics_come_beside_a_stuck_key_file(rig):
 def test_such_a_donor_stops_in_order(rig):
     await_report_of_it(rig)
     os.kill(rig.pid("donor0"), signal.SIGTERM)
+    wait_until(lambda: rig.daemon("donor0").poll() is not None, 5, what="it to stop")
     assert rig.await_exit("donor0") == 0
     assert rig.store("donor0").stat().st_nlink == 1, "it left out its last steps"

@@ -30,6 +30,7 @@ print(os.waitstatus_to_exitcode(os.wait()[1]), flush=True)
 SLEEPS_ON_A_LARGE_MAPPING = """
 import mmap
 memory = mmap.mmap(-1, 110 << 30, flags=mmap.MAP_PRIVATE)
+memory[:256 << 20:4 << 20] = b"x" * 64
 memory[:32 << 20:4096] = b"x" * 8192
 print("ready", flush=True)
 input()
