@@ -10,7 +10,7 @@
 
 **Cost.** Two words in heartbeats.
 
-**What is left.** A count is as old as its host's last heartbeat. So what a host committed in the 2 s before it was paused is protected only by the ceiling, which keeps room for one lost donor and not for two.
+**What is left.** A count is [as old as its host's last heartbeat](newest-memory-has-no-count.md). So what a host committed in the 2 s before it was paused is protected only by the ceiling, which keeps room for one lost donor and not for two.
 The test therefore waits for a heartbeat before it pauses the host. A donor that restarts forgets the counts of hosts that are away. The last two points under the cause are as they were.
 
 **Test.** `test_a_host_that_boots_after_a_loss_leaves_a_paused_hosts_runs_their_room_for_repair` in `tests/faults/repair/test_room_of_runs.py`.

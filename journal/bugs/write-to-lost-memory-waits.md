@@ -11,4 +11,4 @@ On real daemons, a forgotten host that returned to a full fleet showed it after 
 
 **Cost.** An operator who adds room after that minute comes too late for the program.
 
-**Test.** `simulator.racks.lost`. The simulator no longer adds room to end the wait.
+**Test.** `simulator.racks.lost`. The simulator adds room only once every such access has ended.

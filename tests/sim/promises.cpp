@@ -131,7 +131,8 @@ void Promises::check_third_copy(const Process& process, Page page, DonorSet hold
   if (process.map != nullptr && process.map->whole(extent) &&
       !(damage_needs_checks && process.map->totals().unchecked != 0))
     claimed = process.record->versions[page];
-  if (thirds_may_yield && (process.map == nullptr || !process.map->whole(extent))) return;
+  if (stage_.now() < thirds_may_yield_until_ && (process.map == nullptr || !process.map->whole(extent)))
+    claimed = 0;
   require(claimed != process.record->versions[page] || domains_of(holders | damaged) >= 3,
           "three copies: page {} of {} is held by donors {}; damaged are {}", page, process.name,
           holders.to_string(), damaged.to_string());
@@ -167,7 +168,7 @@ void Promises::check_freed_frames(Process& process) {
 void Promises::after_daemon_step(const Service& service) {
   Process& process = service.process();
   if (!covers(process) || process.has_exited) return;
-  thirds_may_yield |= some_second_lacks_room(host_of(process).daemon()->fleet);
+  if (some_second_lacks_room(host_of(process).daemon()->fleet)) thirds_may_yield_until_ = stage_.now() + 1s;
   check_freed_frames(process);
   const auto [entry, is_new] = watches_.try_emplace({process.name, host_of(process).state().incarnation});
   Watch& watch = entry->second;

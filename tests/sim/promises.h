@@ -51,8 +51,7 @@ class Promises {
   bool one_loss_at_a_time = false;
   // A process whose channel is scribbled on is promised nothing, and if donors lie, nobody is.
   std::function<bool(const Process&)> covers = [](const Process&) { return true; };
-  bool room_is_scarce = false;    // Or donors may long be out of reach.
-  bool thirds_may_yield = false;  // Some second copy has found no room.
+  bool room_is_scarce = false;  // Or donors may long be out of reach.
 
  private:
   struct Watch {
@@ -81,6 +80,7 @@ class Promises {
   [[nodiscard]] bool has_noticed_damage(const Daemon& daemon) const;
 
   Stage& stage_;
+  Instant thirds_may_yield_until_{};  // Some second copy has just lacked room.
   const std::list<DonorNode>& donors_;
   const std::list<HostNode>& hosts_;
   std::map<std::pair<std::string, uint64_t>, Watch> watches_;  // By process and daemon.

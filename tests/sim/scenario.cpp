@@ -213,15 +213,14 @@ class Scenario {
     };
     if (stage_.commits_on_touch && mischief_.dead_donor() != nullptr && !wait_until(recovered))
       stage_.schedule.run_for(host::WriteRoom::kPatienceWithOutage);
-    if (!wait_until(recovered) && end_homeless_programs()) wait_until(recovered);
+    if (!wait_until(recovered) && add_room_if_overfull()) wait_until(recovered);
     require(recovered(), "repair: no recovery after the faults:{}", describe());
     world_.promises.check_everything();
   }
 
   // Once a dead donor is forgotten, the rest may hold more than they would admit. An extent that has lost
-  // every copy then gets no new place, and writes fail. No program may hang, and those that have such memory
-  // end.
-  bool end_homeless_programs() {
+  // every copy then gets no new place. No program may hang on it, and only then does the operator add room.
+  bool add_room_if_overfull() {
     const auto is_overfull = [](const HostNode& host) {
       return host.daemon()->fleet.room.is_overcommitted();
     };
@@ -233,9 +232,11 @@ class Scenario {
       if (!process.map->has_homeless_extent()) return;
       require(process.has_exited || process.program->idle(), "progress: an access to lost memory waits:{}",
               describe());
-      stage_.note(process.name, "ends, since its lost memory gets no place");
-      process.has_exited = true;
+      stage_.note(process.name, "has lost memory that gets no place");
     });
+    for (const DonorNode& donor : world_.donors) {
+      if (donor.store() != nullptr) FARFENCE_CHECK(donor.store()->resize(kLargestCapacity));
+    }
     return true;
   }
 

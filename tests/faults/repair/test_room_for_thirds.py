@@ -45,7 +45,7 @@ def test_third_copies_leave_room_for_the_second_ones_of_an_absent_host(make_rig)
     assert_repaired(rig)
 
 
-@pytest.mark.known_bug("absent-host-keeps-its-third-copies", shows="have one copy")
+@pytest.mark.known_bug("absent-host-keeps-its-third-copies", shows="have one copy", depends_on_timing=True)
 def test_the_third_copies_of_an_absent_host_give_way_to_second_ones(make_rig):
     rig = make_rig(donors=5, donor_mib=96, hosts=2)
     await_memory(rig)
@@ -54,7 +54,7 @@ def test_the_third_copies_of_an_absent_host_give_way_to_second_ones(make_rig):
     lose(rig, "donor4")
     await_down(rig, "donor4", "host1")
     rig.await_all_copies()
-    views = [view for view in rig.node("host1")["donors"] if view["state"] == "up"]
+    views = [view for view in rig.node("host1")["donors"] if view["state"] != "down"]
     rig.kill("host1")
     lose(rig, min(views, key=lambda view: view["copies"])["name"])
     assert_dwindles(lambda: rig.node("host0").get("single_copy_bytes", math.inf) / MiB, "have one copy")

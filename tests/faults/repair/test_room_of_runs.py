@@ -77,13 +77,16 @@ def test_a_service_has_its_room_whatever_its_user_has_taken_since(make_rig):
     service.do("take 64")
 
 
-def test_a_host_that_boots_after_a_loss_leaves_a_paused_hosts_runs_their_room_for_repair(make_rig):
+@pytest.mark.parametrize("counted", [True, pytest.param(False, marks=pytest.mark.known_bug(
+    "newest-memory-has-no-count", shows="have one copy", depends_on_timing=True))])
+def test_a_host_that_boots_after_a_loss_leaves_a_paused_hosts_runs_their_room_for_repair(make_rig, counted):
     rig = make_rig(donor_mib=96)
     await_memory(rig)
     Service(rig, "service", f"fill {int(mib_of(rig, 'latency_room')) - 4} 8", "read", limit="1M")
     filled = time.monotonic()
-    wait_until(lambda: time.monotonic() - rig.node("donor2")["hosts"][0]["seconds_since_heard"] > filled,
-               what="a heartbeat that counts all of that")
+    if counted:
+        wait_until(lambda: time.monotonic() - rig.node("donor2")["hosts"][0]["seconds_since_heard"] > filled,
+                   what="a heartbeat that counts all of that")
     rig.pause("host0")
     rig.restart("donor0", "donor1", empty=True)
     rig.add_host(cache="64M")

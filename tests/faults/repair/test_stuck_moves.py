@@ -110,5 +110,6 @@ def test_a_draining_donor_takes_the_copies_that_have_nowhere_else_to_go(make_rig
     rig.cut(["donor1"], ["donor0", "donor2"], percent=20)  # So that the drain does not end first.
     rig.cli("drain", "donor0", "--no-wait")
     lose(rig, "donor1")
+    assert loads(rig)["donor0"] > 0, "the drain ended too soon"
     assert_repaired(rig)
     job.do("write")
