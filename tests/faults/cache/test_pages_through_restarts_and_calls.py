@@ -5,8 +5,9 @@ import time
 from actors import Actor, Service
 from cache.test_reservations_in_cgroups import SERVE
 from fleets import holds_within
+from local_cluster import wait_until
 from runs import restart_host
-from tenants import assert_comes_to, assert_keeps, make_cgroup
+from tenants import assert_comes_to, assert_keeps, make_cgroup, samples
 
 __all__ = ["make_cgroup"]
 
@@ -53,7 +54,12 @@ def test_a_service_keeps_its_pages_from_jobs_through_a_restart(make_rig):
     for _ in range(3):
         Actor(rig, "job", "fill 100", "thread; repeat; write-any 0 300; sleep 10000")
     time.sleep(3)  # For the quotas to settle.
-    before = service.mib()
+
+    def steady_mib():
+        held = samples(service.mib, 1)
+        return max(held) - min(held) < 0.5 and min(held)
+
     for _ in range(3):
+        before = wait_until(steady_mib)
         restart_host(rig)
         assert_keeps(service.mib, before - 3, seconds=3)

@@ -57,7 +57,9 @@ def test_a_reservation_that_does_not_fit_beside_local_memory_is_refused(make_cgr
 
 def test_so_is_one_whose_room_a_stopped_neighbour_holds(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="512M"), make_cgroup(128)
-    Actor(rig, "job", "fill 80", cgroup=cgroup).stop()
+    job = Actor(rig, "job", "fill 80", cgroup=cgroup)
+    assert_comes_to(job.mib, 60)
+    job.stop()
     refused = execute([*rig.prefix(reserve="96M"), "true"], check=False, preexec_fn=cgroup.enter)
     assert refused.returncode == 125 and "processes that are stopped" in refused.stderr
 
