@@ -1,4 +1,4 @@
-# Quotas of steady programs reverse many times a minute
+# Quotas of steady programs reverse many times a minute (partly open)
 
 **Found by** a model, in 0.6.0.
 
@@ -11,4 +11,6 @@ Its demand rose by 64, 128 and 256 frames, which is the 1.7 MiB, and fell back t
 
 **Cost.** Up to an eighth of such a quota can stand empty for that minute.
 
-**Tests.** `Controller.ReversesTheQuotasOf48SteadyProgramsOnceAMinuteAtMost`, in simulated time. In its three minutes the worst quota reversed six times without the fix, and twice with it.
+**Still open.** On real daemons, on an overloaded machine, the worst quota reversed once in a minute in one run, and five times in a second, on later code. That was not traced.
+
+**Tests.** `Controller.ReversesTheQuotasOf48SteadyProgramsOnceAMinuteAtMost`, in simulated time. In its three minutes the worst quota reversed six times without the fix, and twice with it. The expected failure is `test_the_quotas_of_48_steady_programs_settle`, in `tests/faults/cache/test_fair_shares.py`.

@@ -1,5 +1,7 @@
 """No run's habits take a neighbour's fair share, or more than the host has."""
 
+import time
+
 import pytest
 
 from actors import Actor, Service
@@ -81,3 +83,32 @@ def test_a_parent_that_only_waits_leaves_a_divided_reservation_to_its_workers(ma
     parent = Actor(rig, "server", "fill 64", "child 2; fill 26; repeat; read-any 0 40; sleep 5000",
                    "sleep 2000000; read-any 0 3000", reserve="64M", limit="64M", divide_reservation=True)
     assert holds_within(30, lambda: parent.mib() <= 13), f"the parent still has {parent.mib():.0f} MiB"
+
+
+def count_reversals(quotas, share):
+    """A move counts once it has gone a twentieth of the share. A rise from below the share is no reversal."""
+    turns, furthest, rises = [], quotas[0], None
+    for quota in quotas:
+        if rises == (quota > furthest):
+            furthest = quota
+        elif abs(quota - furthest) > share / 20:
+            turns.append(rises or (rises is False and furthest >= share))
+            rises, furthest = quota > furthest, quota
+    return sum(turns)
+
+
+@pytest.mark.known_bug("quotas-reverse-often", shows="a quota keeps reversing", depends_on_timing=True)
+def test_the_quotas_of_48_steady_programs_settle(make_rig):
+    rig = make_rig(cache="512M", donor_mib=3072, unbacked=True)
+    programs = [(Actor if number % 3 else Service)(rig, f"p{number}", "fill 40", wait="sleep") for number in range(48)]
+    for number, program in enumerate(programs):
+        program.do(f"thread; repeat; read-any; read-any {6 + number % 6 * 4} 32; sleep 8000")
+    time.sleep(70)  # For the quotas to settle.
+    history = []
+
+    def most_reversals():
+        history.append({partition["name"]: partition["quota_bytes"] for partition in rig.partitions()})
+        return max(count_reversals([quotas[name] for quotas in history if quotas], 512 * MiB / 48)
+                   for name in history[0])
+
+    assert not holds_within(60, lambda: most_reversals() > 2), "a quota keeps reversing"
