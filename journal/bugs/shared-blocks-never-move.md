@@ -11,5 +11,5 @@
 **Tests.**
 
 - `test_a_rebooted_donor_is_filled_with_the_blocks_of_a_program_that_once_forked` in `tests/faults/sharing/test_repair_of_shared_blocks.py`
-- `test_the_blocks_of_a_program_that_tried_to_fork_make_way_for_a_repair` in `tests/faults/sharing/test_repair_of_shared_blocks.py`
+- `test_the_blocks_of_a_program_that_once_forked_make_way_for_a_repair` in `tests/faults/sharing/test_repair_of_shared_blocks.py`
 - `test_a_donor_shrinks_beside_a_parent_and_its_child` in `tests/faults/sharing/test_repair_of_shared_blocks.py`

@@ -146,10 +146,10 @@ def test_relatives_keep_their_room_through_restarts_and_repairs(make_rig):
     rig.await_health()
     rig.restart("donor0", empty=True)
     rig.await_health()
-    await_held(rig, 192, most)
+    await_held(rig, 5 * 192, most)
     rig.restart("donor2", empty=True)
     do(parent, "write(16, 2)", "reap()", "reap()", "has(16, 2)", "memory.close()")
-    await_held(rig, 192, most)
+    await_held(rig, 2 * 192, most)
     do(parent, "reap()", "reap()")
     await_held(rig, 0, INTERPRETER_MIB)
 

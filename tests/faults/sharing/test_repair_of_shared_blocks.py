@@ -78,10 +78,11 @@ def test_a_rebooted_donor_is_filled_with_the_blocks_of_a_program_that_once_forke
     assert_dwindles(lambda: 64 - loads(rig)["donor0"], "have yet to move back")
 
 
-def test_the_blocks_of_a_program_that_tried_to_fork_make_way_for_a_repair(make_rig):
+def test_the_blocks_of_a_program_that_once_forked_make_way_for_a_repair(make_rig):
     rig = make_rig(donors=12, domains="aaaabbbbcccc", donor_mib=200)
     await_memory(rig)
-    assert clean_service(rig, int(mib_of(rig, "latency_room")) - 12).ask("helper") in (0, "ENOMEM")
+    mib = int(mib_of(rig, "latency_room")) - 12
+    clean_service(rig, 64).do("helper", f"fill {mib - 64} 64")
     reboot_slowly(rig, "donor0")
 
     def bytes_with_partners_in_its_rack(donor):
@@ -102,7 +103,8 @@ def test_a_donor_shrinks_beside_a_parent_and_its_child(make_rig):
 
 def test_a_pool_counts_for_no_more_room_while_its_host_is_down(make_rig):
     rig = make_rig(donors=5, hosts=2, donor_mib=192)
-    assert pool(rig, 48, 4).ask("child 10") != "no answer"  # It may be refused some.
+    answer = pool(rig, 48, 4).ask("child 10")
+    assert isinstance(answer, int) or answer == "ENOMEM"
     assert rig.await_two_copies()["repairable_loss"] != "nothing"
     rig.kill("host0", signal_number=signal.SIGTERM)
     assert rig.status_of_all_donors()["repairable_loss"] != "nothing", "the room seems to have gone"

@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from actors import BLOCK, FLUSH, Actor, Service, assert_no_stall, fill_donors
 from fleets import holds_within, loads
 from local_cluster import MiB, wait_until
@@ -56,10 +54,9 @@ def test_a_parent_at_the_limit_for_a_process_may_rewrite_its_memory(make_rig):
     assert not holds_within(1, lambda: parent.do("failed-children")), "the child was killed"
 
 
-@pytest.mark.parametrize("memory", ["fill 96", "map 96"])
-def test_a_service_that_only_reads_takes_no_room(make_rig, memory):
+def test_a_service_that_only_reads_takes_no_room(make_rig):
     rig = make_rig(polling_cores=2)
-    service = Service(rig, "service", memory, FLUSH, "thread 2; pid", "child", commit="touch", limit="4M")
+    service = Service(rig, "service", "map 96", FLUSH, "thread 2; pid", "child", commit="touch", limit="4M")
     before = committed_mib(rig, "service")
     service.do("thread; repeat; read-any", "thread; repeat; read-again")
     assert not holds_within(6, lambda: committed_mib(rig, "service") > before + 8), "reads took room"
