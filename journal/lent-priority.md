@@ -47,5 +47,6 @@ had the service's evictor waiting for the mutex, against 16 of 50 without. About
 - A service still waits for each starved holder to be noticed: 10-20 ms by design, or 100 more on a host that was idle.
 - What is left of a loan after the locks runs the evictor's own code, ahead of ordinary threads and outside its cgroup's quota. An assistant that starts just then has nice 0 until it ends.
 - A daemon that is killed or stopped during a loan leaves the priority in place until it, or the next one, runs.
+- A process with a finite `RLIMIT_RTTIME` gets no loan. A model found that one with a limit of 0 was killed for it. No test in the project shows that.
 - Nothing is lent without `CAP_SYS_NICE`, in a cgroup of version 1 that has no real-time budget, or if the kernel shows no stacks. The test of memory that was mapped before attaching is no order, and gets no loan.
 - It does not help against [a real-time thread](bugs/real-time-thread-stalls-writers.md), nor against an unpaged program that is starved in the same locks, or any thread that delays the grace period.

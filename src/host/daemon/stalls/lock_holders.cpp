@@ -41,6 +41,12 @@ bool awaits_core_in_locks(int tid) {
   return absl::StrContains(stack, "lru_cache_disable") || absl::StrContains(stack, "lru_add_drain_all");
 }
 
+// The kernel kills a process whose thread passes that limit.
+bool has_unlimited_real_time(int tid) {
+  return absl::StrContains(text_in("/proc/" + std::to_string(tid) + "/limits"),
+                           "Max realtime timeout      unlimited");
+}
+
 // The lender goes first, or the borrower could keep it from ending the loan.
 void lend_priority(int tid) {
   const int own = sched_getscheduler(0);
@@ -79,7 +85,7 @@ Instant LockHolders::tick(Instant now) {
     }
     if (watched.awaited_order == 0 || now - watched.awaited_since < kLateAfter) continue;
     for (const int tid : watched.evicting_threads()) {
-      if (!awaits_core_in_locks(tid)) continue;
+      if (!awaits_core_in_locks(tid) || !has_unlimited_real_time(tid)) continue;
       lend_priority(tid);
       alert_until_ = now + kAlertLasts;
     }
