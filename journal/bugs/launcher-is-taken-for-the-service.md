@@ -1,4 +1,4 @@
-# Without `--owner`, a busy launcher kept its service's reservation (open for some launchers)
+# Without `--owner`, a busy launcher keeps its service's reservation (open)
 
 **Found by** a model, in 0.6.0.
 
@@ -6,10 +6,15 @@
 
 **Cause,** [known](busy-launcher-owns-the-reservation.md). Its memory and its threads look just like those of a service with a large helper.
 
-**Fix.** Their sockets differ. An owner that uses under half of the reservation now yields if it neither listens nor has a socket of the network, while a larger program that the run started listens and could use the cache. It takes the reservation back if it later listens itself, or becomes the larger.
+**Tried, and taken out.** Their sockets often differ. So an owner with no listening or network socket yielded to a program of its run that listened. Models that tested this broke three versions in turn:
 
-Our first rule asked for no size, and was final. A model that tested it showed a service that started a small exporter while it loaded, and so lost its reservation for good.
-The second called the loan in when the borrower ended. Another model showed that the launcher's next service then never became the owner. So only the lender's own growth counts now.
+| Version | What went wrong |
+|---|---|
+| It yields for good | A service that started a small exporter while it loaded lost its reservation |
+| It yields only to a larger program, and takes the reservation back once it listens or is the larger | When the borrower ended, the launcher was the larger, and its next service never became the owner |
+| The borrower's end does not count | A service that had lent it kept 3 of 160 MiB if the host daemon restarted meanwhile, or if it only swept its memory, since it then never held enough to own again |
+
+Each took the reservation from a service that had it on 0.6.0, at a moment that its user could not foresee. That is worse than the old bug, which shows at every start and which `--owner` cures.
 
 | Other rule | Why not |
 |---|---|
@@ -17,8 +22,4 @@ The second called the loan in when the borrower ended. Another model showed that
 | An owner that uses no processor time yields | So does a service between requests, and its pages must stay |
 | The helper gets what the owner leaves empty | Reserved frames would be lent, and come back only at the link's pace |
 
-**Cost.** A service that is reached only through pipes, and starts a larger helper that listens, now needs `--owner`. So does one that loads beside such a helper, if the host daemon restarts before it listens, since the loan is not recorded.
-
-**Still open** if the launcher has such a socket too, or the service listens to nothing. Then nothing that the kernel shows tells the two apart.
-
-**Tests.** `test_or_if_the_service_listens`, whose second case is expected to fail, and the two after it, in `tests/faults/cache/test_kept_reservations.py`.
+**Test,** expected to fail: `test_or_even_if_it_is_not` in `tests/faults/cache/test_kept_reservations.py`.

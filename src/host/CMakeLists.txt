@@ -107,7 +107,6 @@ add_library(farfence_host STATIC
   daemon/processes/run_rooms.cpp
   daemon/processes/runs.cpp
   daemon/processes/served_process.cpp
-  daemon/processes/sockets.cpp
   daemon/processes/unserved_arenas.cpp
   daemon/processes/tender.cpp
   daemon/refusal_log.cpp

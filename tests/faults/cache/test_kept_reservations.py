@@ -110,46 +110,10 @@ def test_so_does_a_launcher_that_has_another_thread_if_the_service_is_named(rig,
     assert reserved_mib(rig, graph) == 40
 
 
-@pytest.mark.parametrize("launchers_orders", [
-    ["serve"],
-    pytest.param(["serve", "listen"], marks=pytest.mark.known_bug("launcher-is-taken-for-the-service", shows="to own")),
-], ids=["alone", "as its launcher does"])
-def test_or_if_the_service_listens(rig, launchers_orders):
-    graph = start_through_launcher(rig, *launchers_orders)
-    assert graph.do("listen") == 0
-    wait_until(lambda: reserved_mib(rig, graph) == 40, 3 if "listen" in launchers_orders else 30, what="it to own it")
-    assert_comes_to(graph.mib, 40)
-    restart_host(rig)
-    [listed] = wait_until(lambda: [each for each in rig.partitions() if each["pid"] == graph.pid])
-    assert listed["reserved_bytes"] == 40 << 20
-
-
-def test_a_service_that_was_taken_for_a_launcher_while_it_loaded_gets_it_back(rig):
-    graph = Tenant(rig, "service", "fill 18", "serve", reserve="40M")
-    graph.do(f"shell (echo listen; echo fill 32; echo serve; sleep 600) | {TENANT} > /dev/null &")
-    wait_until(lambda: reserved_mib(rig, graph) == 0, what="the larger helper to borrow it")
-    graph.do("listen")
-    wait_until(lambda: reserved_mib(rig, graph) == 40, what="the service to get it back")
-
-
-def test_a_busy_launchers_next_service_gets_it_too(rig):
-    launcher = Tenant(rig, "service", "fill 18", "serve", reserve="40M")
-    for _ in range(2):
-        launcher.do(f"shell (echo listen; echo fill 32; echo serve; sleep 600) | {TENANT} > /dev/null &")
-
-        def services_with_it():
-            return [each["pid"] for each in wait_until(rig.partitions)
-                    if each["pid"] != launcher.pid and each["reserved_bytes"] == 40 << 20]
-
-        [service] = wait_until(services_with_it, what="the service to get it")
-        os.kill(service, signal.SIGKILL)
-        wait_until(lambda: not services_with_it())
-
-
-def test_a_service_that_listens_stays_the_owner_though_its_helper_does_too(rig):
-    graph = Tenant(rig, "service", "fill 18", "serve", "listen", reserve="40M")
-    graph.do(f"shell echo 0; exec {TENANT}", "listen", "fill 64", "serve")
-    assert_keeps(lambda: reserved_mib(rig, graph.process), 40, seconds=1.5)
+@pytest.mark.known_bug("launcher-is-taken-for-the-service", shows="to own")
+def test_or_even_if_it_is_not(rig):
+    graph = start_through_launcher(rig, "serve")
+    wait_until(lambda: reserved_mib(rig, graph) == 40, 3, what="the service to own it")
 
 
 @pytest.mark.at_once

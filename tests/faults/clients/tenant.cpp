@@ -1,5 +1,4 @@
 // An unmodified program that shares the cache with others. It answers each line of its input with a number.
-#include <netinet/in.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -179,14 +178,6 @@ void use_buffer(size_t bytes) {
   usleep(20'000);
 }
 
-long listen_at_any_port() {
-  const int listener = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
-  const sockaddr_in loopback{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  return bind(listener, reinterpret_cast<const sockaddr*>(&loopback), sizeof loopback) == 0
-             ? listen(listener, 1)
-             : -1;
-}
-
 // The child takes the orders from now on.
 long hand_over(bool parent_stays) {
   if (fork() == 0) return getpid();
@@ -207,8 +198,6 @@ long obey(Heap& heap, const std::string& line) {
       for (int touch = 0; touch < 16; ++touch) heap.touch_any(random);
       usleep(500);
     });
-  } else if (order == "listen") {
-    return listen_at_any_port();
   } else if (order == "requests") {
     repeat([number] { use_buffer(static_cast<size_t>(number) << 10); });
   } else if (order == "scan" || order == "rewrite") {

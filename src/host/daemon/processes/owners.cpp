@@ -5,7 +5,6 @@
 
 #include "base/proc_files.h"
 #include "base/side_thread.h"
-#include "host/daemon/processes/sockets.h"
 
 namespace farfence::host {
 namespace {
@@ -35,22 +34,6 @@ std::vector<std::string> words_without_directories(std::string_view text) {
 
 using Family = std::vector<std::shared_ptr<ServedProcess>>;
 
-// Zero if it has ended.
-uint64_t size_of(int pid, const Family& family) {
-  const auto process = std::ranges::find(family, pid, &ServedProcess::pid);
-  if (process == family.end()) return 0;
-  return (*process)->origin().link.channel().statistics.committed_pages;
-}
-
-std::optional<int> find_borrower(const CacheRun::Ownership& ownership, const Family& family) {
-  for (const int rival : ownership.rivals) {
-    if (size_of(rival, family) > size_of(ownership.owner, family) &&
-        reach_of(ownership.owner) == Reach::none && reach_of(rival) == Reach::listening)
-      return rival;
-  }
-  return std::nullopt;
-}
-
 std::vector<int> those_named(std::string_view name, const Family& family) {
   std::vector<int> pids(family.size());
   std::ranges::transform(family, pids.begin(), &ServedProcess::pid);
@@ -72,35 +55,11 @@ bool goes_by(std::string_view name, std::string_view comm, std::string_view cmdl
   return words == wanted || (wanted.size() == 1 && comm == wanted.front().substr(0, kLongestComm) + "\n");
 }
 
-// The others may not own it until the lender does again, which may first have to fetch its pages.
-void Owners::call_in_loans(CacheRun& cache, const Family& family) {
-  for (const auto& lender : family) {
-    const int pid = lender->pid();
-    const auto loan = loans_.find(pid);
-    if (loan == loans_.end()) continue;
-    const uint64_t borrowers_size = size_of(loan->second.borrower, family);
-    const bool has_outgrown = size_of(pid, family) > std::max(borrowers_size, loan->second.borrowers_size);
-    if (!has_outgrown && reach_of(pid) != Reach::listening) continue;
-    std::vector<int> others;
-    for (const auto& process : family) {
-      if (process != lender) others.push_back(process->pid());
-    }
-    cache.let_own({pid}, true);
-    cache.let_own(others, false);
-    if (cache.ownership().owner != pid) continue;
-    cache.let_own(others, true);
-    loans_.erase(loan);
-  }
-}
-
 Instant Owners::tick(Instant now) {
   std::map<const Run*, Family> families;
-  const Family all = processes_.list();
-  std::erase_if(loans_, [&](const auto& loan) { return size_of(loan.first, all) == 0; });
-  for (const auto& process : all) families[process->origin().run.get()].push_back(process);
+  for (const auto& process : processes_.list()) families[process->origin().run.get()].push_back(process);
   auto known = std::exchange(helpers_, {});
   for (const auto& [run, family] : families) {
-    call_in_loans(*run->cache, family);
     const CacheRun::Ownership ownership = run->cache->ownership();
     if (const Name name = runs_.spec_of(*run).owner; !name.view().empty()) {
       if (ownership.is_vacant) run->cache->let_own(those_named(name.view(), family), true);
@@ -111,12 +70,8 @@ Instant Owners::tick(Instant now) {
     std::set<int>& helpers = helpers_[ownership.owner] = std::move(known[ownership.owner]);
     const size_t before = helpers.size();
     helpers.insert(ownership.rivals.begin(), ownership.rivals.end());
-    if (helpers.size() != before && only_waits_for_children((*owner)->origin().replicas->record.client)) {
+    if (helpers.size() != before && only_waits_for_children((*owner)->origin().replicas->record.client))
       run->cache->let_own({ownership.owner}, false);
-    } else if (const std::optional<int> borrower = find_borrower(ownership, family)) {
-      loans_[ownership.owner] = {*borrower, size_of(*borrower, family)};
-      run->cache->let_own({ownership.owner}, false);
-    }
     std::erase_if(helpers,
                   [&](int pid) { return std::ranges::count(family, pid, &ServedProcess::pid) == 0; });
   }
