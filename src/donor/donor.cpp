@@ -150,7 +150,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
     const bool may_run = !(last && last->leaving) && !is_silent(caller, exchange.now);
     const Status status = join_host(store_, caller, *beat, exchange.header.stamp, may_run);
     if (status != Status::ok) {
-      refused_hosts_.note({beat->name, address, status}, exchange.now);
+      refused_hosts_.note(caller, {beat->name, address, status}, exchange.now);
       return status;
     }
     sightings_.note(caller, {address, exchange.now, exchange.request.path, beat->leaving != 0});
@@ -485,7 +485,8 @@ bool Donor::is_silent(const CallerId& host, Instant now) const {
 }
 
 bool Donor::forget_host(const CallerId& id, Instant now) {
-  if (!is_silent(id, now) && store_.count_copies(id) != 0) return false;
+  const bool may_run = !is_silent(id, now) || refused_hosts_.waits(id, now);
+  if (may_run && store_.count_copies(id) != 0) return false;
   drop_owner(id, now);
   config_.members->forget(wire::Role::host, net::identity_of(id));
   return true;

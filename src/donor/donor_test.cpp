@@ -43,6 +43,17 @@ TEST_F(BootsTest, ADaemonThatIsHeardGivesWayOnlyAtItsOwnHomeOrAsItLeaves) {
   EXPECT_EQ(call(0, 1, 4, 9), Status::ok);
 }
 
+TEST_F(BootsTest, AHostWhoseMovedDaemonWaitsToBeLetInIsNotForgotten) {
+  ASSERT_EQ(call(0, 1, 1, 7), Status::ok);
+  fill(0, 1, 0, 1);
+  run_for(wire::kHostAwayAfter - 1s);
+  ASSERT_EQ(call(0, 1, 2, 8), Status::other_home);
+  run_for(wire::kHostAwayAfter - 1s);
+  EXPECT_FALSE(nodes[0]->donor.forget_host(caller, now));
+  run_for(1s);
+  EXPECT_TRUE(nodes[0]->donor.forget_host(caller, now));
+}
+
 TEST_F(BootsTest, AnEndedBootGoesByItselfOnlyIfItIsEmptyAndSilent) {
   for (const uint8_t boot : {1, 2, 3}) call(0, boot, 1, boot == 3 ? 8 : 7);
   call(0, 1, 1, 7);

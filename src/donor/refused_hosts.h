@@ -18,12 +18,21 @@ class RefusedHosts {
     wire::Status status{};
   };
 
-  void note(const Entry& entry, Instant now) {
+  void note(const CallerId& host, const Entry& entry, Instant now) {
     const std::lock_guard lock(mutex_);
     std::erase_if(calls_, [&](const auto& old) { return now - old.second.last > kRemembered; });
     Calls& calls = calls_.try_emplace(entry.address, Calls{.first = now}).first->second;
     calls.entry = entry;
     calls.last = now;
+    std::erase_if(waiting_, [&](const auto& old) { return now - old.second >= wire::kHostAwayAfter; });
+    if (entry.status == wire::Status::other_home) waiting_[host] = now;
+  }
+
+  // Whether a daemon of this host calls from another home. It is let in once the earlier one is silent.
+  [[nodiscard]] bool waits(const CallerId& host, Instant now) const {
+    const std::lock_guard lock(mutex_);
+    const auto found = waiting_.find(host);
+    return found != waiting_.end() && now - found->second < wire::kHostAwayAfter;
   }
 
   [[nodiscard]] std::vector<Entry> list(Instant now) const {
@@ -48,6 +57,7 @@ class RefusedHosts {
 
   mutable std::mutex mutex_;
   std::map<Address, Calls> calls_;
+  std::map<CallerId, Instant> waiting_;
 };
 
 }  // namespace farfence::donor
