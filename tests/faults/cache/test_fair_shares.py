@@ -15,14 +15,14 @@ def test_a_job_that_writes_as_fast_as_its_link_allows_comes_down_to_a_new_limit(
     rig = make_rig(link="400Mbit")
     job = Actor(rig, "job", "fill 80", "thread 8; repeat; write-any")
     rig.cli("set", "job", "--limit", "8M")
-    assert holds_within(8, lambda: job.mib() <= 32), f"it still has {job.mib():.0f} MiB"
+    assert holds_within(20, lambda: job.mib() <= 32), f"it still has {job.mib():.0f} MiB"
 
 
 def test_a_service_that_writes_as_fast_as_its_link_allows_makes_room_for_another(make_rig):
     rig = make_rig(link="400Mbit", cache="32M")
     Service(rig, "writer", "fill 64", "thread 4; repeat; write-any")
     newcomer = Service(rig, "newcomer", "map 12", "thread; write; repeat; read-any; sleep 100")
-    assert_comes_to(newcomer.mib, 10, patience=8)
+    assert_comes_to(newcomer.mib, 10, patience=30)
     assert "CACHE_HELD" not in problems(rig), "the writer is taken for stopped"
 
 

@@ -264,6 +264,7 @@ def test_it_does_not_count_against_its_user_and_set_cannot_change_it(make_rig):
 
 # `set`.
 
+@pytest.mark.known_bug("set-succeeds-in-a-full-cgroup", shows="it reported success", depends_on_timing=True)
 def test_a_run_starts_programs_while_a_set_waits_and_fails(make_cgroup, rig):
     jobs, cgroup = shell_that_must_wait(make_cgroup, rig, "jobs", 48)
     hog = stopped_hog(rig, 56)
@@ -275,6 +276,7 @@ def test_a_run_starts_programs_while_a_set_waits_and_fails(make_cgroup, rig):
         assert is_gathering(rig, hog), "its programs waited for the set"
         while not failed.done():
             assert ask(jobs, start_some) == "ran"
+    assert failed.result().returncode != 0, "it reported success"
     assert failed.result().returncode == 1 and "stopped or whose pages cannot leave" in failed.result().stderr
     await_own_terms(rig, "jobs", cgroup, (0, 0, "batch"))
 

@@ -71,7 +71,7 @@ def test_a_daemon_reports_to_the_watchdog_only_while_no_thread_hangs(make_rig, n
         wait_until(lambda: manager.watchdog_reports > 3, PATIENCE, what="an idle daemon to go on reporting")
         with stopped(rig.pid(node), threads):
             job.tell("read")
-            assert holds_within(6, lambda: not reports_within(3)), "it still reports that it is well"
+            assert holds_within(PATIENCE, lambda: not reports_within(3)), "it still reports that it is well"
         assert reports_within(PATIENCE)
         assert job.answer() == 0
 

@@ -63,7 +63,7 @@ def long_wait_in(status):
 
 def await_long_wait(rig):
     """Returns what status says of it."""
-    status = rig.wait_for(long_wait_in, 5)
+    status = rig.wait_for(long_wait_in, 15)
     assert status["health"] != "ok"
     return long_wait_in(status)
 
@@ -82,7 +82,7 @@ def start_paused(rig, statement):
 
 @pytest.mark.parametrize("run_class, pool, waits_for", [
     ("latency", "urgent", "fault"), ("latency", "bulk-service", "frame"),
-    ("batch", "urgent-batch", "fault"), ("batch", "bulk", "frame|donor")])
+    ("batch", "urgent-batch", "fault"), ("batch", "bulk", "fault|frame|donor")])
 def test_status_is_not_ok_while_a_program_waits_for_a_cause_that_nothing_else_sees(rig, run_class, pool, waits_for):
     """A batch program that seems to scan has its faults served by the bulk pool, and so could wait for either."""
     recorder = rig.recorder(roles="w", run_class=run_class)

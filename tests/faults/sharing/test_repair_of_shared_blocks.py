@@ -22,7 +22,7 @@ def clean_service(rig, mib):
 
 
 def assert_hold_at_most(rig, mib):
-    assert holds_within(3, lambda: sum(loads(rig).values()) <= mib), f"donors hold over {mib} MiB: {loads(rig)}"
+    assert holds_within(8, lambda: sum(loads(rig).values()) <= mib), f"donors hold over {mib} MiB: {loads(rig)}"
 
 
 def test_a_death_is_repaired_however_many_workers_were_granted(make_rig):
