@@ -11,3 +11,4 @@
 **Cost.** One more short thread for each status. The stuck process's times and counts of read-ahead show as zero.
 
 **Test.** `test_a_worker_that_is_stuck_with_its_partitions_lock_silences_neither_status_nor_the_watchdog` in `tests/faults/hosts/test_stuck_processes.py`, in a QEMU guest.
+On a busy machine the child's write often gets no worker stuck (3 of 5 runs), and the test then skips. Why is not traced; the inherited page may have left by then.
