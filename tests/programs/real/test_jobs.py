@@ -6,18 +6,24 @@ from jobs import JOBS, Trial
 from local_cluster import MiB
 from paging import run_far
 
+CLUSTER = {"cache": "128M", "donors": 4, "donor_size": "1G"}
+
 
 @pytest.mark.parametrize("job", JOBS, ids=lambda job: job.name)
 def test_output_is_native(job, make_cluster, tmp_path):
     native = Trial(job.quick_mib, tmp_path, prefix=[], timeout=120)
     expected = job.run(native)
-    cluster = make_cluster(cache="128M", donors=4, donor_size="1G")
+    cluster = make_cluster(**CLUSTER)
     limit = job.quick_mib * MiB // 4
 
     calm = run_far(job, native, cluster, limit)
     assert calm.output == expected
     assert calm.misses > 0
 
-    disturbed = run_far(job, native, cluster, limit, kill_at_misses=1 + calm.misses // 4)
-    assert disturbed.output == expected
-    assert disturbed.misses_at_kill is not None and disturbed.misses > disturbed.misses_at_kill
+    for _ in range(4):  # A short job can make all its misses between two samples.
+        disturbed = run_far(job, native, cluster, limit, kill_at_misses=1 + calm.misses // 4)
+        assert disturbed.output == expected
+        if disturbed.misses_at_kill is not None and disturbed.misses > disturbed.misses_at_kill:
+            return
+        cluster = make_cluster(**CLUSTER)
+    pytest.fail("the job never missed after a donor's death")
