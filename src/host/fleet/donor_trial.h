@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -8,9 +9,13 @@
 
 namespace farfence::host {
 
+// For any answer of a donor, while others are prompt. No access may wait a second, and going around takes
+// time too.
+inline constexpr Duration kLongestWaitForDonor = 500ms;
+
 // Finds out whether the way to one donor's bulk port and back is fast. A *lap* is a few messages of pages
 // that leave together. A queue delays them all alike, however long it is, and only a slow link draws them
-// apart. So a lap is *quick* if its answers come close together.
+// apart. So a lap is *quick* if its answers come close together, and none is too late to be of use.
 //
 // An overdue lap is followed by empty messages, which add no load. An answer to one says that the rest of the
 // lap is lost.
@@ -35,8 +40,11 @@ class Laps {
   [[nodiscard]] Instant due() const { return due_; }
   // Of the lap that is under way, or zero.
   [[nodiscard]] uint64_t id() const { return id_; }
+  // When that one left, or never.
+  [[nodiscard]] Instant left_at() const { return left_at_; }
   void on_sent(uint64_t id, Instant now) {
     id_ = id;
+    left_at_ = std::min(left_at_, now);
     ++tally_.sendings;
     due_ = now + kOverdueAfter;
   }
@@ -47,7 +55,9 @@ class Laps {
       spread_ = arrived - first_answer_;
       if (answers_ < kMessages) return;
     }
-    const bool quick = answers_ > 1 && spread_ < slow_page_ * static_cast<int>((answers_ - 1) * kPagesEach);
+    const bool in_time = arrived - std::exchange(left_at_, kNever) < kLongestWaitForDonor;
+    const bool quick =
+        in_time && answers_ > 1 && spread_ < slow_page_ * static_cast<int>((answers_ - 1) * kPagesEach);
     ++(quick ? tally_.quick : tally_.failed);
     failed_in_a_row_ = quick ? 0 : failed_in_a_row_ + 1;
     id_ = answers_ = 0;
@@ -64,6 +74,7 @@ class Laps {
   Duration slow_page_;
   Instant due_{};
   uint64_t id_ = 0;
+  Instant left_at_ = kNever;
   size_t answers_ = 0;
   Instant first_answer_{};
   Duration spread_{};

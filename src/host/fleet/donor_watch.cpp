@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kGrace = wire::kDonorDownAfter;
 // Hosts add a part of this, each its own, or all their sync requests would reach the donors in one burst.
 constexpr Duration kGraceSpread = 250ms;
+// A distant donor gets no reads, and its writes time out late. So only heartbeats tell how it is doing.
+constexpr Duration kRestWhenDistant = 200ms;
+constexpr Duration kLookWhileWaiting = 100ms;  // Its heartbeats are a round trip apart.
 
 }  // namespace
 
@@ -50,7 +53,8 @@ Instant DonorWatch::tick(DonorIndex index, Instant now, absl::FunctionRef<void(u
     send_heartbeat(state_.last_request);
   }
   judge_silence(index, now);
-  return std::min(pulse.due(), next_trial);
+  return std::min({pulse.due(), next_trial,
+                   pulse.awaits_answer() && state_.view[index].up() ? now + kLookWhileWaiting : kNever});
 }
 
 void DonorWatch::judge_silence(DonorIndex index, Instant now) {
@@ -77,7 +81,8 @@ void DonorWatch::judge_silence(DonorIndex index, Instant now) {
 }
 
 bool DonorWatch::take_answer(DonorIndex donor, uint64_t request, bool has_copies, Instant now) {
-  return donors_[donor].pulse.on_answer(request, now, has_copies ? kRestWithCopies : kRestWithout);
+  const Duration rest = round_trip(donor) < kDistant ? kRestWithCopies : kRestWhenDistant;
+  return donors_[donor].pulse.on_answer(request, now, has_copies ? rest : kRestWithout);
 }
 
 void DonorWatch::on_heartbeat(DonorIndex index, const wire::DonorInfo& info, uint64_t generation,

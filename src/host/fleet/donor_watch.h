@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <bit>
 #include <deque>
 
 #include "host/fleet/absences.h"
@@ -31,6 +32,10 @@ class DonorWatch final : private Trials::Surroundings {
   }
   void note_work(DonorIndex donor) { trials_.note_work(donor); }
   [[nodiscard]] bool suspected(DonorIndex donor) const { return signals_[donor].suspected; }
+  [[nodiscard]] int reluctance_to_read(DonorIndex donor) const {
+    const auto distance = static_cast<uint64_t>(round_trip(donor) / kDistant);
+    return 2 * static_cast<int>(std::bit_width(distance)) + int{suspected(donor)};
+  }
   [[nodiscard]] Duration round_trip(DonorIndex donor) const { return signals_[donor].round_trip; }
   [[nodiscard]] Duration least_round_trip(DonorIndex donor) const { return signals_[donor].least_round_trip; }
 
@@ -60,6 +65,8 @@ class DonorWatch final : private Trials::Surroundings {
   void note_if_cut_off(Instant now);
 
  private:
+  static constexpr Duration kDistant = 5ms;  // A round trip that only a long queue explains.
+
   struct Donor {
     Pulse pulse;
     Absences absences;

@@ -92,7 +92,9 @@ class Fleet {
   void note_unanswered(DonorIndex donor, Sendings& sendings) { watch.note_unanswered(donor, sendings); }
   // It has answered a bulk read or write, so it is not mute.
   void note_work(DonorIndex donor) { watch.note_work(donor); }
-  [[nodiscard]] bool suspected(DonorIndex donor) const { return watch.suspected(donor); }
+  // Of equally good copies, the one with the least is read. It is 0 for a prompt donor, rises with each
+  // doubling of a long round trip, and by less with suspicion. It stays below 256.
+  [[nodiscard]] int reluctance_to_read(DonorIndex donor) const { return watch.reluctance_to_read(donor); }
   [[nodiscard]] Duration round_trip(DonorIndex donor) const { return watch.round_trip(donor); }
   [[nodiscard]] Duration least_round_trip(DonorIndex donor) const { return watch.least_round_trip(donor); }
 

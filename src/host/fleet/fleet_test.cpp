@@ -1,172 +1,15 @@
 #include "host/fleet/fleet.h"
 
-#include <gtest/gtest.h>
-#include <spdlog/spdlog.h>
-
-#include <numeric>
 #include <thread>
 
-#include "base/mapping.h"
+#include "host/fleet/test_fleet.h"
 #include "host/replicas/clone_room.h"
-#include "host/replicas/commitment.h"
-#include "host/replicas/repair.h"
-#include "host/replicas/replicas.h"
 #include "host/state/numbering.h"
 
 namespace farfence::host {
 namespace {
 
-constexpr Duration kByteAt20Mbit = 400ns;
-
-struct FakeDonor {
-  Address listens_at;
-  uint32_t capacity = 48;
-  uint32_t committed = 0;  // By other hosts.
-  uint64_t stores_lost = 0;
-  uint64_t rescued_ticket = 0;
-  wire::CopyId stray = 0;  // Its name for that copy, if not a rescue's.
-  wire::CopyId taken_name = 0;
-  bool pays_later = false;  // Its link passes each message whole, and then holds up the next.
-  bool alive = true;
-  bool firewalled = false;
-  bool busy = false;
-  bool draining = false;
-  bool lists_more = false;
-  bool finishes_syncs = true;
-  int syncs = 0;             // That it was asked for.
-  int frees = 0;             // That had not expired.
-  bool drops_pages = false;  // Its queue has room only for short messages.
-  Duration byte_time{};      // Of its link, beyond a burst.
-  Duration burst{};          // How much unused time the link saves up.
-  Duration queue{};          // Other traffic's.
-  Instant link_free_at{};
-};
-
-// The first of each extent. No donor has it.
-struct OnePage : StoredPages {
-  void relied_on(Extent /*extent*/, ExtentVersions& versions) const override { versions = {lost ? 0U : 1U}; }
-  void lose(Page /*page*/, wire::Version /*version*/) override { lost = true; }
-  bool lost = false;
-};
-
-// Three donors, whose indices are their ports.
-class FleetTest : public testing::Test, Sender {
- protected:
-  FleetTest() { spdlog::set_level(spdlog::level::warn); }
-
-  void send(Address to, Traffic traffic, Bytes head, Bytes payload) override {
-    FakeDonor& donor = donors_.at(to.port);
-    if (!donor.alive || (donor.firewalled && traffic == Traffic::bulk)) return;
-    if (donor.drops_pages && !payload.empty()) return;
-    wire::Reader reader(head);
-    const wire::Header request = *reader.take<wire::Header>();
-    donor.syncs += int{request.kind == wire::Kind::sync};
-    if (request.kind == wire::Kind::free) donor.frees += int{now_ <= reader.take<wire::FreeItem>()->deadline};
-    if (request.kind == wire::Kind::sync && !donor.finishes_syncs) return;
-    const bool is_grant = request.kind == wire::Kind::grant && reader.take<wire::Grant>() != nullptr;
-    const uint16_t rescues = donor.rescued_ticket != 0 ? 1 : 0;
-    wire::Writer reply;
-    reply.put(wire::Header{.kind = request.kind,
-                           .count = request.kind == wire::Kind::list ? rescues : request.count,
-                           .id = request.id,
-                           .stamp = 1 + (donor.stores_lost << 40)});
-    if (request.kind == wire::Kind::heartbeat) {
-      const Name name = Name::from(std::to_string(to.port));
-      reply.put(wire::DonorInfo{.name = name,
-                                .failure_domain = name,
-                                .listens_at = donor.listens_at,
-                                .identity = to.port + 1 + (donor.stores_lost << 8),
-                                .capacity_extents = donor.capacity,
-                                .configured_extents = 48,
-                                .lists_more = donor.lists_more ? 1U : 0U,
-                                .committed_extents = donor.committed,
-                                .draining = donor.draining ? 1U : 0U,
-                                .busy = donor.busy ? 1U : 0U,
-                                .callers_rescues = rescues,
-                                .clock = now_,
-                                .uptime = now_.time_since_epoch()});
-    }
-    for (wire::GrantItem item : reader.take<wire::GrantItem>(is_grant ? request.count : 0)) {
-      if (item.copy == donor.taken_name) item.status = wire::Status::no_such_copy;
-      reply.put(item);
-    }
-    if (request.kind == wire::Kind::list)
-      reply.put(wire::Holding{.copy = donor.stray != 0 ? donor.stray : wire::kFirstRescue + to.port,
-                              .ticket = donor.rescued_ticket});
-    if (request.kind == wire::Kind::sync) reply.put(wire::SyncResult{.lacking = {1}, .conclusive = 1});
-    std::vector message(reply.bytes().begin(), reply.bytes().end());
-    message.insert(message.end(), payload.begin(), payload.end());
-    if (donor.link_free_at > now_ + 100ms) return;
-    const Instant start = std::max(donor.link_free_at, now_ - donor.burst);
-    donor.link_free_at = start + donor.byte_time * std::ssize(message);
-    const Instant passed = std::max(now_, donor.pays_later ? start : donor.link_free_at);
-    replies_.emplace(passed + donor.queue, std::pair(to, std::move(message)));
-  }
-
-  void step() {
-    fleet_.tick(*this, now_);
-    replicas_.map.refresh();
-    if (repairs_run_) repair_.run(outgoing_, now_);
-    replicas_.grants.send(outgoing_, now_);
-    outgoing_.flush(*this);
-    now_ += 500us;
-    while (!replies_.empty() && replies_.begin()->first <= now_) {
-      const auto [from, message] = replies_.extract(replies_.begin()).mapped();
-      fleet_.on_reply(from, message, now_);
-      wire::Reader reader(message);
-      const wire::Header header = *reader.take<wire::Header>();
-      if (header.kind == wire::Kind::grant) replicas_.grants.on_reply(header, reader);
-      if (header.kind == wire::Kind::sync) repair_.on_reply(header, reader, now_);
-    }
-  }
-  // Returns whether it came true within that time.
-  bool run_until(const std::function<bool()>& done, Duration time) {
-    for (const Instant end = now_ + time; now_ < end; step()) {
-      if (done()) return true;
-    }
-    return false;
-  }
-  void run_for(Duration time) {
-    run_until([] { return false; }, time);
-  }
-  // Requests to every donor keep timing out meanwhile.
-  bool comes_to_pass(const std::function<bool(const DonorView&)>& for_some_donor, Duration time) {
-    return run_until(
-        [&] {
-          for (size_t donor = 0; donor < donors_.size(); ++donor)
-            fleet_.note_overdue(static_cast<DonorIndex>(donor));
-          return std::ranges::any_of(fleet_.view(), for_some_donor);
-        },
-        time);
-  }
-  Commitment commit(Extent count) {
-    std::vector<Extent> extents(count);
-    std::iota(extents.begin(), extents.end(), 0);
-    return {replicas_.map, replicas_.grants, fleet_, extents, Claim::latency};
-  }
-  std::optional<channel::Refusal> verdict_within(Commitment& commitment, Duration time) {
-    std::optional<channel::Refusal> verdict;
-    run_until([&] { return (verdict = commitment.step(now_)).has_value(); }, time);
-    return verdict;
-  }
-  double ceiling_after(Duration time) {
-    run_for(time);
-    RoomClaim claim(fleet_.room, nullptr, Claim::latency, 1, kLeastCopies);
-    return static_cast<double>(claim.ceiling().millionths) / wire::kFullCeiling;
-  }
-
-  std::array<FakeDonor, 3> donors_;
-  std::multimap<Instant, std::pair<Address, std::vector<std::byte>>> replies_;
-  Instant now_{1h};
-  Mapping record_ = Mapping::zeroed(sizeof(HostRecord));
-  Fleet fleet_{*record_.as<HostRecord>(),
-               {.incarnation = 1, .seeds = {{1, 0}, {1, 1}, {1, 2}}, .wake = [] {}}};
-  Replicas replicas_{Mapping::zeroed(sizeof(PartitionRecord)), Fd(), fleet_};
-  OnePage page_;
-  bool repairs_run_ = true;
-  Repair repair_{replicas_.map, replicas_.grants, fleet_, page_};
-  Outgoing outgoing_{1};
-};
+using FleetTest = TestFleet<3>;
 
 TEST_F(FleetTest, ADonorThatDiesShortOfMemoryHoldsTheCeilingDownNoLonger) {
   donors_[0].capacity = 2;
@@ -666,6 +509,138 @@ TEST_F(FleetTest, GrantsAreAskedForAgainIfAFurtherDonorIsHeardMeanwhile) {
   ASSERT_EQ(verdict_within(commitment, 1ms), std::nullopt);
   donors_[2].alive = true;
   EXPECT_EQ(verdict_within(commitment, 5s), channel::Refusal::capacity);
+}
+
+constexpr size_t kDonors = 39;
+
+// How soon work goes around donors that ail, in a fleet of three racks.
+class TrialsTest : public TestFleet<kDonors> {
+ protected:
+  TrialsTest() { run_for(1s); }
+
+  // Beginning with the first, it is every third.
+  void set_first_rack(const FakeDonor& like) {
+    for (size_t donor = 0; donor < kDonors; donor += 3) donors_[donor] = like;
+  }
+  ptrdiff_t count(bool (DonorView::*is)() const) { return std::ranges::count_if(fleet_.view(), is); }
+  bool first_is_shunned_within(Duration time) {
+    return run_until([&] { return !fleet_.view()[0].sound(); }, time);
+  }
+  bool first_is_called_slow_within(Duration time) {
+    return run_until([&] { return fleet_.view()[0].ailment == Ailment::slow; }, time);
+  }
+  // So slowly that it never falls silent.
+  void grow_queue(DonorIndex donor, Duration most) {
+    for (Duration& queue = donors_[donor].queue; queue < most; queue += 10ms) {
+      fleet_.suspect(donor);
+      run_for(200ms);
+    }
+  }
+};
+
+TEST_F(TrialsTest, OneTimeoutFindsOutAWholeFirewalledRack) {
+  set_first_rack({.firewalled = true});
+  fleet_.note_overdue(0);
+  run_for(300ms);
+  EXPECT_EQ(count(&DonorView::avoided), kDonors / 3);
+}
+
+TEST_F(TrialsTest, AnAllocationGoesAroundAFirewalledRack) {
+  set_first_rack({.firewalled = true});
+  Commitment commitment = commit(200);
+  EXPECT_EQ(verdict_within(commitment, 400ms), channel::Refusal::none);
+}
+
+TEST_F(TrialsTest, ADonorWhoseQueueGrowsWithoutEndIsGoneAroundAndNamed) {
+  Commitment commitment = commit(200);
+  ASSERT_EQ(verdict_within(commitment, 1s), channel::Refusal::none);
+  const DonorIndex donor = replicas_.map.copies(0)[0].donor();
+  grow_queue(donor, 450ms);
+  ASSERT_TRUE(fleet_.view()[donor].sound());
+  grow_queue(donor, 600ms);
+  EXPECT_TRUE(fleet_.view()[donor].avoided());
+  grow_queue(donor, 1500ms);
+  EXPECT_EQ(fleet_.view()[donor].ailment, Ailment::slow);
+  donors_[donor].queue = {};
+  EXPECT_TRUE(run_until([&] { return fleet_.view()[donor].sound(); }, 10s));
+}
+
+TEST_F(TrialsTest, AQueueThatAllDonorsShareIsBorne) {
+  for (Duration queue{}; queue < 1500ms; queue += 10ms) {
+    for (FakeDonor& donor : donors_) donor.queue = queue;
+    ASSERT_FALSE(comes_to_pass([](const DonorView& donor) { return !donor.sound(); }, 200ms));
+  }
+}
+
+TEST_F(TrialsTest, ADonorWithALongRoundTripIsNotWaitedForLongerWhenItDies) {
+  grow_queue(0, 300ms);
+  donors_[0].alive = false;
+  fleet_.note_overdue(0);
+  EXPECT_TRUE(first_is_shunned_within(600ms));
+}
+
+TEST_F(TrialsTest, AFirewalledDonorWithALongRoundTripIsFoundMute) {
+  grow_queue(0, 200ms);
+  donors_[0].firewalled = true;
+  fleet_.note_overdue(0);
+  EXPECT_TRUE(run_until([&] { return fleet_.view()[0].ailment == Ailment::mute; }, 2s));
+}
+
+TEST_F(TrialsTest, ABusyDonorThatWorksButIsFarBehindIsGoneAround) {
+  donors_[0] = {.busy = true, .bulk_queue = 2s};
+  fleet_.note_overdue(0);
+  const auto is_late = [&] {
+    fleet_.note_work(0);
+    return fleet_.view()[0].late;
+  };
+  EXPECT_FALSE(run_until(is_late, 450ms));
+  EXPECT_TRUE(run_until(is_late, 150ms));
+}
+
+TEST_F(TrialsTest, ADonorThatOurWritesKeepMakingSilentIsCalledSlow) {
+  FakeDonor& donor = donors_[0] = {.byte_time = 10 * kByteAt20Mbit, .buffer = 2s};
+  int floods = 0;
+  const auto is_slow = [&] {
+    if (fleet_.view()[0].sound() && donor.link_free_at < now_ + 300ms) {
+      donor.link_free_at = now_ + 1s;
+      ++floods;
+    }
+    if (fleet_.view()[0].sound()) fleet_.note_overdue(0);
+    return fleet_.view()[0].ailment == Ailment::slow;
+  };
+  EXPECT_TRUE(run_until(is_slow, 10s));
+  EXPECT_LE(floods, 4);
+}
+
+TEST_F(TrialsTest, MostDonorsAreCalledSlowIfTheRestHaveRoomInTwoDomains) {
+  for (size_t donor = 0; donor < 30; ++donor) donors_[donor].byte_time = kByteAt20Mbit;
+  comes_to_pass([&](const DonorView& /*donor*/) { return false; }, 10s);
+  EXPECT_EQ(count(&DonorView::ailing), 30);
+}
+
+TEST_F(TrialsTest, AnAllocationGetsPastMostDonorsLosingGrants) {
+  for (size_t donor = 0; donor < 36; ++donor) donors_[donor].loses_grants = true;
+  Commitment commitment = commit(20);
+  EXPECT_EQ(verdict_within(commitment, 10s), channel::Refusal::none);
+}
+
+TEST_F(TrialsTest, AnAllocationGoesAroundARackThatLosesGrants) {
+  set_first_rack({.loses_grants = true});
+  Commitment commitment = commit(200);
+  EXPECT_EQ(verdict_within(commitment, 500ms), channel::Refusal::none);
+}
+
+TEST_F(TrialsTest, ThePrompterCopyIsRead) {
+  Commitment commitment = commit(1);
+  ASSERT_EQ(verdict_within(commitment, 1s), channel::Refusal::none);
+  const DonorIndex usual = replicas_.map.read_order(0)[0].donor();
+  grow_queue(usual, 40ms);
+  run_for(1s);
+  EXPECT_NE(replicas_.map.read_order(0)[0].donor(), usual);
+  EXPECT_NE(DonorIndex(replicas_.map.first_to_read(0).donor), usual);
+  donors_[usual].queue = {};
+  run_for(3s);
+  EXPECT_EQ(DonorIndex(replicas_.map.first_to_read(0).donor), usual);
 }
 
 }  // namespace

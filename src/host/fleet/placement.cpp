@@ -13,6 +13,13 @@ uint32_t open_room(const DonorView& donor, Ceiling ceiling) {
   return donor.up() && !donor.draining ? room_on(donor, ceiling) : 0;
 }
 
+// Whether a holder there is avoided, and not it alone. Its stand-in would probably do no better.
+bool has_let_down(const FleetView& fleet, uint32_t domain, std::span<const DonorIndex> holders) {
+  const auto fails = [&](const DonorView& donor) { return donor.domain == domain && donor.avoided(); };
+  return std::ranges::any_of(holders, [&](DonorIndex holder) { return fails(fleet[holder]); }) &&
+         std::ranges::count_if(fleet, fails) > 1;
+}
+
 }  // namespace
 
 FleetTable table_of(const FleetView& fleet) {
@@ -92,6 +99,11 @@ tl::expected<DonorIndex, channel::Refusal> place(const FleetView& fleet, const P
   const auto roomiest = minds_room ? domain_with_most_room(fleet, request.ceiling) : std::nullopt;
   const auto elsewhere = [&](DonorIndex donor) { return fleet[donor].domain != roomiest; };
   if (!std::ranges::all_of(candidates, elsewhere)) std::erase_if(candidates, elsewhere);
+  const auto unpromising = [&](DonorIndex donor) {
+    return has_let_down(fleet, fleet[donor].domain, request.holders);
+  };
+  if (request.sound_only && !std::ranges::all_of(candidates, unpromising))
+    std::erase_if(candidates, unpromising);
   if (request.preferred) {
     const auto best = std::ranges::find_first_of(*request.preferred, candidates);
     if (best != request.preferred->end()) return *best;

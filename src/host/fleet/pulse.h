@@ -23,6 +23,10 @@ class Pulse {
   // When the last heartbeat that was answered left.
   [[nodiscard]] Instant confirmed_at() const { return confirmed_at_; }
   [[nodiscard]] Instant unanswered_since() const { return unanswered_since_; }
+  [[nodiscard]] bool awaits_answer() const { return unanswered_ != 0; }
+  [[nodiscard]] Duration waited(Instant now) const {
+    return awaits_answer() ? now - unanswered_since_ : Duration{};
+  }
 
   [[nodiscard]] bool silent(Instant now) const {
     return left_ || (unanswered_ > kMissesForSilence &&

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 namespace farfence::host {
 namespace {
@@ -17,6 +18,8 @@ constexpr Duration kLateAfter = 125ms;
 constexpr unsigned kSendingsForSilence = 5;
 // A heartbeat that left this long after a lap, and is answered first, has not merely passed it in a queue.
 constexpr Duration kOvertakenAfter = 100ms;
+// A link that our writes overfill makes its donor silent, and is clear again once they have gone elsewhere.
+constexpr int kCutShortToBeLate = 3;
 
 // In rounds.
 constexpr int kFailuresToAil = 2;
@@ -62,6 +65,7 @@ Instant Trials::tick(DonorIndex index, Instant now) {
   donor.restarts.note(view.generation, view.up(), fleet_.all_extents_safe(), now);
   if (donor.restarts.too_frequent(now) && !view.ailing()) convict(index, Ailment::restarting, now);
   if (!view.up() && (view.ailment != Ailment::mute || fleet_.pulse_of(index).silent(now))) {
+    donor.cut_short += int{donor.trial.has_value()};
     donor.trial.reset();
     return kNever;
   }
@@ -70,6 +74,7 @@ Instant Trials::tick(DonorIndex index, Instant now) {
     const Laps own(view.ailment == Ailment::slow ? kSlowPage / 2 : kSlowPage);
     donor.trial = {.began = now, .own = own, .of_witness = Laps(kSlowPage)};
     begin_round(index, now);
+    if (donor.cut_short >= kCutShortToBeLate && !donor.busy) call_late(index);
   }
   DonorTrial& trial = *donor.trial;
   // Trials are not paced, so a sound donor's must end early. Nearly all end with the first lap.
@@ -92,13 +97,11 @@ void Trials::judge_work(DonorIndex index, Instant now) {
   Donor& donor = donors_[index];
   if (signals_[index].lost_repeat.exchange(false)) donor.lost_repeat_at = now;
   if (!signals_[index].belied.exchange(false) || !view_[index].sound() || donor.busy) return;
-  // If most lose work, the cause is overload or this host's own link, and going around them would add to it.
-  ptrdiff_t losing = 0;
-  for (size_t other = 0; other < view_.size(); ++other) {
-    const bool loses = signals_[other].lost_repeat || now - donors_[other].lost_repeat_at < kLossIsRecent;
-    losing += int{view_[other].up() && (loses || view_[other].avoided())};
-  }
-  if (2 * losing > std::ranges::count_if(view_, &DonorView::up)) return;
+  const auto loses_work = [&](size_t other) {
+    return signals_[other].lost_repeat || now - donors_[other].lost_repeat_at < kLossIsRecent ||
+           view_[other].avoided();
+  };
+  if (!can_do_without(loses_work)) return;
 
   if (now - std::exchange(donor.lapsed_at, now) > kLapseIsRecent) donor.lapses = 0;
   donor.lapses = std::min(donor.lapses + 1, kMostLapses);
@@ -108,13 +111,36 @@ void Trials::judge_work(DonorIndex index, Instant now) {
   announce(index, Ailment::lossy, now);
 }
 
+// A fault that most donors share may be overload, or this host's own. It counts against them only if the rest
+// could take their work.
+bool Trials::can_do_without(absl::FunctionRef<bool(size_t)> is_faulty) const {
+  ptrdiff_t faulty = 0;
+  std::set<uint32_t> domains_with_room;
+  for (size_t index = 0; index < view_.size(); ++index) {
+    const DonorView& donor = view_[index];
+    if (!donor.up()) continue;
+    if (is_faulty(index)) {
+      ++faulty;
+    } else if (donor.sound() && !donor.draining && donor.committed_extents < donor.capacity_extents) {
+      domains_with_room.insert(donor.domain);
+    }
+  }
+  return 2 * faulty <= std::ranges::count_if(view_, &DonorView::up) ||
+         domains_with_room.size() >= kLeastCopies;
+}
+
 Instant Trials::trial_due(DonorIndex index, Instant now) {
   Donor& donor = donors_[index];
   if (donor.next_trial == kNever) acquit(index, now);
-  if (signals_[index].overdue.exchange(false) && !view_[index].ailing()) donor.hurry_trial();
+  const bool overdue = signals_[index].overdue.exchange(false) || fleet_.pulse_of(index).waited(now) > kRound;
+  if (overdue && !view_[index].ailing()) donor.hurry_trial();
   if (now < donor.next_trial) return donor.next_trial;
-  const auto on_trial = [](const Donor& other) { return other.trial.has_value(); };
-  return std::ranges::count_if(donors_, on_trial) < kMostTrialsAtOnce ? now : now + kWaitForTrial;
+  if (std::exchange(donor.summoned, false)) return now;
+  // Accesses may be waiting for a sound donor's trial, so that waits for no avoided donor's.
+  int ahead = 0;
+  for (size_t other = 0; other < view_.size(); ++other)
+    ahead += int{donors_[other].trial && view_[other].avoided() == view_[index].avoided()};
+  return ahead < kMostTrialsAtOnce ? now : now + kWaitForTrial;
 }
 
 void Trials::begin_round(DonorIndex index, Instant now) {
@@ -136,7 +162,8 @@ Instant Trials::send_trial(DonorIndex accused, DonorTrial& trial, Instant now) {
   const bool only_answers_heartbeats =
       !signals_[accused].worked && pulse.confirmed_at() > trial.round_began && trial.own.tally().sendings > 1;
   if (!trial.witness && view_[accused].up() &&
-      (trial.failures != 0 || trial.own.failed_in_a_row() > 1 || only_answers_heartbeats)) {
+      (trial.failures != 0 || trial.own.failed_in_a_row() > 1 || only_answers_heartbeats ||
+       keeps_us_waiting(accused, trial, now))) {
     trial.witness = choose_witness(accused);
   }
   if (!trial.witness || trial.of_witness.tally().laps() >= kMostLaps) return trial.own.due();
@@ -153,13 +180,19 @@ void Trials::send_lap(DonorIndex to, Laps& laps, Instant now) {
   }
 }
 
+// The one that is least likely to share a fault that is not this host's.
 std::optional<DonorIndex> Trials::choose_witness(DonorIndex accused) {
+  const auto doubts = [&](DonorIndex donor) {
+    return std::pair(view_[donor].domain == view_[accused].domain, donors_[donor].trial.has_value());
+  };
+  std::optional<DonorIndex> best;
   const size_t first = random_() % view_.size();
   for (size_t step = 0; step < view_.size(); ++step) {
     const auto witness = static_cast<DonorIndex>((first + step) % view_.size());
-    if (witness != accused && view_[witness].sound()) return witness;
+    if (witness != accused && view_[witness].sound() && (!best || doubts(witness) < doubts(*best)))
+      best = witness;
   }
-  return std::nullopt;
+  return best;
 }
 
 void Trials::on_answer(DonorIndex from, const wire::Header& header, size_t pages, Instant now) {
@@ -176,34 +209,52 @@ void Trials::on_answer(DonorIndex from, const wire::Header& header, size_t pages
 // Its bulk port has answered nothing in this round, and its urgent port has.
 bool Trials::seems_mute(DonorIndex index, const DonorTrial& trial) const {
   return !signals_[index].worked && trial.own.tally().sendings >= kSendingsForSilence &&
-         fleet_.pulse_of(index).confirmed_at() >= trial.round_began + kOvertakenAfter;
+         fleet_.pulse_of(index).confirmed_at() >=
+             std::min(trial.round_began, trial.own.left_at()) + kOvertakenAfter;
 }
 
 // Whether writes and grants should go around it at once, whatever the verdict will be.
 bool Trials::falls_behind(DonorIndex index, const DonorTrial& trial, Instant now) const {
   const Laps::Tally& witness = trial.of_witness.tally();
   if (now - trial.began < kLateAfter || witness.laps() < kFewLaps) return false;
+  if (keeps_us_waiting(index, trial, now)) return true;
+  // A busy donor gets its work, and will soon do it. Going around it would only add copying to the load.
+  if (donors_[index].busy) return false;
   return seems_mute(index, trial) || (trial.own.failed_in_a_row() >= kFewLaps && witness.good());
+}
+
+bool Trials::keeps_us_waiting(DonorIndex index, const DonorTrial& trial, Instant now) const {
+  return trial.own.left_at() <= now - kLongestWaitForDonor ||
+         fleet_.pulse_of(index).waited(now) >= kLongestWaitForDonor;
 }
 
 void Trials::call_late(DonorIndex index) {
   DonorView view = view_[index];
-  // A busy donor gets its work, and will soon do it. Going around it would only add copying to the load.
-  if (!view.sound() || donors_[index].busy) return;
+  if (!view.sound()) return;
   spdlog::info("donor {} is late", fleet_.name_of(index));
   view.late = true;
   fleet_.update(index, view);
+  summon_domain_of(index);
+}
+
+// Otherwise writes would find the bad donors of a rack one after another, and wait for each.
+void Trials::summon_domain_of(DonorIndex index) {
+  for (size_t other = 0; other < view_.size(); ++other) {
+    if (view_[other].domain != view_[index].domain || !view_[other].sound() || donors_[other].trial) continue;
+    donors_[other].summoned = true;
+    donors_[other].hurry_trial();
+  }
+  fleet_.wake();
 }
 
 void Trials::judge(DonorIndex index, DonorTrial& trial, Instant now) {
-  if (!signals_[index].worked) return judge_silence(index, trial, now);
+  const bool far_behind =
+      view_[index].late && keeps_us_waiting(index, trial, now) && !seems_mute(index, trial);
+  if (!signals_[index].worked && !far_behind) return judge_silence(index, trial, now);
   trial.silences = 0;
   const bool was_slow = view_[index].ailment == Ailment::slow;
-  // If most are slow, that is the fleet's pace, and the rest could not take their work.
-  const auto slow = std::ranges::count_if(
-      view_, [](const DonorView& other) { return other.up() && other.ailment == Ailment::slow; });
-  if (trial.own.tally().good() || view_[index].ailment == Ailment::mute ||
-      2 * (slow + int{!was_slow}) > std::ranges::count_if(view_, &DonorView::up)) {
+  const auto is_slow = [&](size_t other) { return other == index || view_[other].ailment == Ailment::slow; };
+  if (trial.own.tally().good() || view_[index].ailment == Ailment::mute || !can_do_without(is_slow)) {
     return acquit(index, now);
   }
   const Laps::Tally& witness = trial.of_witness.tally();
@@ -211,7 +262,7 @@ void Trials::judge(DonorIndex index, DonorTrial& trial, Instant now) {
   trial.outrun += witness.good() ? int{witness.quick > trial.own.tally().laps()} : -int{witness.laps() != 0};
   if (was_slow || trial.outrun >= kFailuresToBeSlow) return convict(index, Ailment::slow, now);
   if (++trial.failures >= kFailuresOfMany || trial.outrun <= -kFailuresToAil) return acquit(index, now);
-  if (trial.outrun >= kFailuresToAil) call_late(index);
+  if (trial.outrun >= kFailuresToAil && !donors_[index].busy) call_late(index);
   begin_round(index, now);
 }
 
@@ -282,6 +333,7 @@ void Trials::announce(DonorIndex index, Ailment ailment, Instant now) {
 void Trials::Donor::rest(Instant now, Duration time) {
   earliest_trial = now + std::max(kLeastRest, trial ? now - trial->round_began : Duration{});
   next_trial = now + time;
+  cut_short = 0;
   trial.reset();
 }
 

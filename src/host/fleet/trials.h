@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <deque>
 #include <random>
@@ -15,8 +17,9 @@ namespace farfence::host {
 
 // Judges donors by what their links can carry. docs/architecture.md, "Ailing donors".
 //
-// How long an answer takes proves nothing: under overload the whole queue forms at the weakest donor, however
-// slightly it is weaker, and going around that donor only adds copying to the load.
+// A queue proves nothing: under overload all of it forms at the weakest donor, however slightly it is weaker,
+// and going around that donor only adds copying to the load. So a queue is borne for as long as accesses can
+// bear it.
 //
 // Used under the fleet's lock, but for the notes.
 class Trials {
@@ -61,6 +64,8 @@ class Trials {
     std::optional<DonorTrial> trial;
     Instant next_trial = kNever;
     Instant earliest_trial{};
+    bool summoned = false;  // Its next trial does not wait for its turn.
+    int cut_short = 0;      // Its latest trials, which ended because it fell silent.
     bool busy = false;
     int convictions = 0;
     Instant silent_from = kNever;
@@ -88,7 +93,10 @@ class Trials {
   std::optional<DonorIndex> choose_witness(DonorIndex accused);
   [[nodiscard]] bool seems_mute(DonorIndex index, const DonorTrial& trial) const;
   [[nodiscard]] bool falls_behind(DonorIndex index, const DonorTrial& trial, Instant now) const;
+  [[nodiscard]] bool keeps_us_waiting(DonorIndex index, const DonorTrial& trial, Instant now) const;
+  [[nodiscard]] bool can_do_without(absl::FunctionRef<bool(size_t donor)> is_faulty) const;
   void call_late(DonorIndex index);
+  void summon_domain_of(DonorIndex index);
   void judge(DonorIndex index, DonorTrial& trial, Instant now);
   void judge_silence(DonorIndex index, DonorTrial& trial, Instant now);
   void acquit(DonorIndex index, Instant now);

@@ -10,19 +10,28 @@ namespace farfence::host {
 inline constexpr Duration kHedgeAfter = 700us;
 inline constexpr Duration kLongestHedge = 40ms;
 
+// A timeout allows for a few round trips. But a few long ones are more than an access may wait.
+constexpr Duration allow_for(int count, Duration round_trip) {
+  return std::min<Duration>(count * round_trip, round_trip + 200ms);
+}
+// Another copy may be prompt, however long this one's round trip is.
+constexpr Duration before_next_copy(Duration wait) { return std::min<Duration>(wait, 250ms); }
+
 // For a read that a thread has waited for so long: when to ask the next copy.
 constexpr Duration hedge_after(Duration waited, Duration round_trip) {
-  return std::clamp(waited / 4, kHedgeAfter, kLongestHedge) + 3 * round_trip;
+  return std::clamp(waited / 4, kHedgeAfter, kLongestHedge) + before_next_copy(3 * round_trip);
 }
 
-constexpr Duration resend_write_after(Duration round_trip) { return 20ms + 4 * round_trip; }
+constexpr Duration resend_write_after(Duration round_trip) { return 20ms + allow_for(4, round_trip); }
 // For a write that has waited so long. A donor that is merely behind would be buried under even repeats.
 constexpr Duration resend_write_again_after(Duration waited, Duration round_trip) {
   return std::max(resend_write_after(round_trip), std::min<Duration>(waited, 250ms));
 }
 // Read-ahead that a thread waits for gets longer than a hedge, since it queues behind other read-ahead.
-constexpr Duration demand_read_ahead_after(Duration round_trip) { return 3ms + 4 * round_trip; }
-constexpr Duration abandon_read_ahead_after(Duration round_trip) { return 50ms + 4 * round_trip; }
+constexpr Duration demand_read_ahead_after(Duration round_trip) {
+  return 3ms + before_next_copy(4 * round_trip);
+}
+constexpr Duration abandon_read_ahead_after(Duration round_trip) { return 50ms + allow_for(4, round_trip); }
 
 // A bulk request is lost once its donor has answered a later one, unless threads at either end have changed
 // their order. This allows for that.

@@ -399,7 +399,7 @@ Copies ExtentMap::read_order(Extent extent) const {
   std::array<int, kMaxCopies> penalties{};
   for (const Copy& copy : states()[extent].copies) {
     if (!copy.granted) continue;
-    const int penalty = (2 * penalty_for_reading(copy) + int{fleet_.suspected(copy.donor())}) << 16 |
+    const int penalty = penalty_for_reading(copy) << 24 | fleet_.reluctance_to_read(copy.donor()) << 16 |
                         lot_of(extent, copy.donor());
     size_t place = order.size();
     for (; place > 0 && penalties[place - 1] > penalty; --place) penalties[place] = penalties[place - 1];
@@ -428,7 +428,7 @@ void ExtentMap::publish_best(Extent extent) {
 CopyRef ExtentMap::first_to_read(Extent extent) const {
   const CopyRef first = std::atomic_ref(states()[extent].best[0]);
   const CopyRef second = std::atomic_ref(states()[extent].best[1]);
-  return fleet_.suspected(first.donor) && !fleet_.suspected(second.donor) ? second : first;
+  return fleet_.reluctance_to_read(second.donor) < fleet_.reluctance_to_read(first.donor) ? second : first;
 }
 
 size_t ExtentMap::complete_domains(Extent extent) const {

@@ -20,7 +20,9 @@ inline std::pair<const Copy&, const Copy&> copies_for_turn(const Copies& order, 
                                                            const FleetView& view, const Fleet& fleet,
                                                            const LinkScheduler& link, Instant now) {
   const auto if_sound = [&](const Copy& copy) -> const Copy& {
-    return copy.complete && view[copy.donor()].sound() && !fleet.suspected(copy.donor()) ? copy : order[0];
+    const bool as_prompt =
+        fleet.reluctance_to_read(copy.donor()) <= fleet.reluctance_to_read(order[0].donor());
+    return copy.complete && view[copy.donor()].sound() && as_prompt ? copy : order[0];
   };
   return std::minmax(if_sound(order[turn % order.size()]), if_sound(order[(turn + 1) % order.size()]),
                      [&](const Copy& one, const Copy& other) {
