@@ -208,7 +208,9 @@ Instant Loader::retry(Page page, Load& load, Reads& reads, Instant now) {
   if (load.attempts == 0 && load.speculative && context_.run.latency_class) {
     ask_with_neighbours(copy, page, reads, now);
   } else {
-    reads.add(copy.ref, page);
+    // A network may limit marked packets, and drop the excess. So every other round of the copies has no
+    // mark.
+    reads.add(copy.ref, page, /*unmarked=*/load.attempts / order.size() % 2 == 1);
   }
   load.donor = copy.donor();
   if (load.asked_at == kNever) {

@@ -10,18 +10,20 @@ class Reads {
  public:
   explicit Reads(const Context& context) : context_(context) {}
 
-  void add(CopyRef copy, Page page);
+  // An `unmarked` read travels as a batch run's does, whatever the run's class.
+  void add(CopyRef copy, Page page, bool unmarked = false);
   // Leaves the messages in the lane, for the caller to flush.
   void compose(Lane& lane);
 
  private:
+  using Way = std::pair<DonorIndex, Traffic>;
   struct Read {
-    DonorIndex donor;
+    Way way;
     wire::PageItem item;
   };
 
   const Context& context_;
-  absl::InlinedVector<Read, 32> reads_;  // By donor.
+  absl::InlinedVector<Read, 32> reads_;  // By way.
 };
 
 }  // namespace farfence::host
