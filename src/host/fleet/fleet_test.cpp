@@ -526,9 +526,6 @@ class TrialsTest : public TestFleet<kDonors> {
   bool first_is_shunned_within(Duration time) {
     return run_until([&] { return !fleet_.view()[0].sound(); }, time);
   }
-  bool first_is_called_slow_within(Duration time) {
-    return run_until([&] { return fleet_.view()[0].ailment == Ailment::slow; }, time);
-  }
   // So slowly that it never falls silent.
   void grow_queue(DonorIndex donor, Duration most) {
     for (Duration& queue = donors_[donor].queue; queue < most; queue += 10ms) {
@@ -549,6 +546,27 @@ TEST_F(TrialsTest, AnAllocationGoesAroundAFirewalledRack) {
   set_first_rack({.firewalled = true});
   Commitment commitment = commit(200);
   EXPECT_EQ(verdict_within(commitment, 400ms), channel::Refusal::none);
+}
+
+TEST_F(TrialsTest, FirewalledDonorsOfSeveralRacksWaitForNoTurn) {
+  for (size_t donor = 0; donor < 30; ++donor) donors_[donor].firewalled = true;
+  for (const DonorIndex donor : {0, 3, 6, 9}) fleet_.note_overdue(donor);
+  run_for(10ms);
+  comes_to_pass([](const DonorView& /*donor*/) { return false; }, 600ms);
+  EXPECT_EQ(count(&DonorView::avoided), 30);
+}
+
+TEST_F(TrialsTest, AnAllocationThatFitsAfterAllWaitsForNoSilentDonor) {
+  Commitment first = commit(1);  // A process's first allocation asks for fresh loads anyway.
+  ASSERT_EQ(verdict_within(first, 1s), channel::Refusal::none);
+  for (FakeDonor& donor : donors_) donor.committed = donor.capacity;
+  run_for(7s);
+  donors_[0].alive = false;
+  fleet_.suspect(0);
+  ASSERT_TRUE(first_is_shunned_within(500ms));
+  for (FakeDonor& donor : donors_) donor.committed = 0;
+  Commitment second(replicas_.map, replicas_.grants, fleet_, {1}, Claim::latency);
+  EXPECT_EQ(verdict_within(second, 300ms), channel::Refusal::none);
 }
 
 TEST_F(TrialsTest, ADonorWhoseQueueGrowsWithoutEndIsGoneAroundAndNamed) {

@@ -74,7 +74,7 @@ Instant Trials::tick(DonorIndex index, Instant now) {
     const Laps own(view.ailment == Ailment::slow ? kSlowPage / 2 : kSlowPage);
     donor.trial = {.began = now, .own = own, .of_witness = Laps(kSlowPage)};
     begin_round(index, now);
-    if (donor.cut_short >= kCutShortToBeLate && !donor.busy) call_late(index);
+    if (donor.cut_short >= kCutShortToBeLate && !donor.busy) call_late(index, now);
   }
   DonorTrial& trial = *donor.trial;
   // Trials are not paced, so a sound donor's must end early. Nearly all end with the first lap.
@@ -84,7 +84,7 @@ Instant Trials::tick(DonorIndex index, Instant now) {
   } else if (trial.own.tally().laps() >= kMostLaps || now >= trial.round_began + kRound) {
     judge(index, trial, now);
   } else if (falls_behind(index, trial, now)) {
-    call_late(index);
+    call_late(index, now);
   }
   if (!donor.trial) return donor.next_trial;
   return std::min(send_trial(index, trial, now), trial.round_began + kRound);
@@ -107,7 +107,7 @@ void Trials::judge_work(DonorIndex index, Instant now) {
   donor.lapses = std::min(donor.lapses + 1, kMostLapses);
   donor.rest(now, kRestWhenAiling * (1 << (donor.lapses - 1)));
   donor.earliest_trial = donor.next_trial;
-  if (donor.lapses < kLapsesToAil) return call_late(index);
+  if (donor.lapses < kLapsesToAil) return call_late(index, now);
   announce(index, Ailment::lossy, now);
 }
 
@@ -164,7 +164,7 @@ Instant Trials::send_trial(DonorIndex accused, DonorTrial& trial, Instant now) {
   if (!trial.witness && view_[accused].up() &&
       (trial.failures != 0 || trial.own.failed_in_a_row() > 1 || only_answers_heartbeats ||
        keeps_us_waiting(accused, trial, now))) {
-    trial.witness = choose_witness(accused);
+    trial.witness = choose_witness(accused, now);
   }
   if (!trial.witness || trial.of_witness.tally().laps() >= kMostLaps) return trial.own.due();
   if (now >= trial.of_witness.due()) send_lap(*trial.witness, trial.of_witness, now);
@@ -181,9 +181,9 @@ void Trials::send_lap(DonorIndex to, Laps& laps, Instant now) {
 }
 
 // The one that is least likely to share a fault that is not this host's.
-std::optional<DonorIndex> Trials::choose_witness(DonorIndex accused) {
+std::optional<DonorIndex> Trials::choose_witness(DonorIndex accused, Instant now) {
   const auto doubts = [&](DonorIndex donor) {
-    return std::pair(view_[donor].domain == view_[accused].domain, donors_[donor].trial.has_value());
+    return std::pair(view_[donor].domain == view_[accused].domain, donors_[donor].has_trial_due(now));
   };
   std::optional<DonorIndex> best;
   const size_t first = random_() % view_.size();
@@ -228,19 +228,21 @@ bool Trials::keeps_us_waiting(DonorIndex index, const DonorTrial& trial, Instant
          fleet_.pulse_of(index).waited(now) >= kLongestWaitForDonor;
 }
 
-void Trials::call_late(DonorIndex index) {
+void Trials::call_late(DonorIndex index, Instant now) {
   DonorView view = view_[index];
   if (!view.sound()) return;
   spdlog::info("donor {} is late", fleet_.name_of(index));
   view.late = true;
   fleet_.update(index, view);
-  summon_domain_of(index);
+  summon_suspects(view.domain, now);
 }
 
-// Otherwise writes would find the bad donors of a rack one after another, and wait for each.
-void Trials::summon_domain_of(DonorIndex index) {
+// All of that domain, and all that wait for a trial. Otherwise writes would find bad donors one after
+// another, and wait for each.
+void Trials::summon_suspects(uint32_t domain, Instant now) {
   for (size_t other = 0; other < view_.size(); ++other) {
-    if (view_[other].domain != view_[index].domain || !view_[other].sound() || donors_[other].trial) continue;
+    const bool suspect = view_[other].domain == domain || donors_[other].has_trial_due(now);
+    if (!suspect || !view_[other].sound() || donors_[other].trial) continue;
     donors_[other].summoned = true;
     donors_[other].hurry_trial();
   }
@@ -262,7 +264,7 @@ void Trials::judge(DonorIndex index, DonorTrial& trial, Instant now) {
   trial.outrun += witness.good() ? int{witness.quick > trial.own.tally().laps()} : -int{witness.laps() != 0};
   if (was_slow || trial.outrun >= kFailuresToBeSlow) return convict(index, Ailment::slow, now);
   if (++trial.failures >= kFailuresOfMany || trial.outrun <= -kFailuresToAil) return acquit(index, now);
-  if (trial.outrun >= kFailuresToAil && !donors_[index].busy) call_late(index);
+  if (trial.outrun >= kFailuresToAil && !donors_[index].busy) call_late(index, now);
   begin_round(index, now);
 }
 

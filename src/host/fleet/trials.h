@@ -74,6 +74,8 @@ class Trials {
     Instant lapsed_at{};
     Restarts restarts;
 
+    // Under way, or waiting for its turn.
+    [[nodiscard]] bool has_trial_due(Instant now) const { return next_trial <= now; }
     void rest(Instant now, Duration time);
     void hurry_trial() { next_trial = std::min(next_trial, earliest_trial); }
   };
@@ -90,13 +92,13 @@ class Trials {
   void begin_round(DonorIndex index, Instant now);
   Instant send_trial(DonorIndex accused, DonorTrial& trial, Instant now);
   void send_lap(DonorIndex to, Laps& laps, Instant now);
-  std::optional<DonorIndex> choose_witness(DonorIndex accused);
+  std::optional<DonorIndex> choose_witness(DonorIndex accused, Instant now);
   [[nodiscard]] bool seems_mute(DonorIndex index, const DonorTrial& trial) const;
   [[nodiscard]] bool falls_behind(DonorIndex index, const DonorTrial& trial, Instant now) const;
   [[nodiscard]] bool keeps_us_waiting(DonorIndex index, const DonorTrial& trial, Instant now) const;
   [[nodiscard]] bool can_do_without(absl::FunctionRef<bool(size_t donor)> is_faulty) const;
-  void call_late(DonorIndex index);
-  void summon_domain_of(DonorIndex index);
+  void call_late(DonorIndex index, Instant now);
+  void summon_suspects(uint32_t domain, Instant now);
   void judge(DonorIndex index, DonorTrial& trial, Instant now);
   void judge_silence(DonorIndex index, DonorTrial& trial, Instant now);
   void acquit(DonorIndex index, Instant now);

@@ -46,8 +46,8 @@ std::optional<Refusal> Commitment::judge(Budget& budget, Instant now) {
       fleet_.waited_for_donors(patient_since_.value_or(now), now) < kPatience && !standstill_.too_long();
   if (refused_at_ && !informed_) {
     if (fleet_.balancer.has_moves_under_way() && now - *refused_at_ < kWaitForMoves) return std::nullopt;
-    if (!fleet_.hear_afresh(*refused_at_, Health::down, now) && patient) return std::nullopt;
-    informed_ = true;
+    informed_ = inform(patient, now);
+    if (!informed_) return std::nullopt;
   }
   const auto placed = close_abandoned(budget) ? place_missing(budget, now) : std::nullopt;
   if (!placed) return std::nullopt;
@@ -63,9 +63,10 @@ std::optional<Refusal> Commitment::judge(Budget& budget, Instant now) {
     const bool all_accounted_for = std::ranges::count(map_.view(), Health::silent, &DonorView::health) == 0;
     // Reserved room may be taken for a while, by copies that are to be freed or to move.
     const bool is_owed = refusal == Refusal::capacity && claim_.is_covered();
-    const bool widened = informed_ && is_owed && claim_.widen();
+    const bool heard_all = informed_ && !heard_only_sound_;
+    const bool widened = heard_all && is_owed && claim_.widen();
     const bool is_final = (all_accounted_for && !is_owed) || !patient;
-    if (informed_ && !widened) {
+    if (heard_all && !widened) {
       if (do_without_third(is_final)) return std::nullopt;
       if (is_final) return refusal;
     }
@@ -80,6 +81,19 @@ std::optional<Refusal> Commitment::judge(Budget& budget, Instant now) {
     return Refusal::replicas;
   }
   return Refusal::none;
+}
+
+// The sound donors may have room after all, so the others are waited for only once a try without them has
+// failed.
+bool Commitment::inform(bool patient, Instant now) {
+  std::set<DonorIndex> left_out;
+  for (size_t index = 0; patient && !heard_only_sound_ && index < map_.view().size(); ++index) {
+    const DonorView& donor = map_.view()[index];
+    if (!donor.sound() && donor.health != Health::gone) left_out.insert(static_cast<DonorIndex>(index));
+  }
+  if (!fleet_.hear_afresh(*refused_at_, Health::down, now, left_out) && patient) return false;
+  heard_only_sound_ = !left_out.empty();
+  return true;
 }
 
 // A process that lacks a third copy already would wait in vain at every allocation.

@@ -31,6 +31,8 @@ class Commitment {
   // After a refusal. Whether there is now less to ask for.
   bool do_without_third(bool has_waited);
   void note_comings_and_goings();
+  // After a refusal. Whether enough donors have answered since for another try.
+  bool inform(bool patient, Instant now);
   std::optional<channel::Refusal> judge(Budget& budget, Instant now);
   [[nodiscard]] bool choose_groups(Instant now);
   // Goes on with a pass over the extents. Nothing until that has ended.
@@ -58,6 +60,7 @@ class Commitment {
   std::vector<bool> was_up_;  // By donor, at the last step.
   Standstill standstill_;
   bool informed_ = false;
+  bool heard_only_sound_ = false;  // For the present try.
   ptrdiff_t sizes_known_ = PTRDIFF_MAX;
   ptrdiff_t drains_known_ = PTRDIFF_MAX;
 };
