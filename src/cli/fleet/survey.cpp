@@ -48,6 +48,20 @@ auto is_about(const Node& node) {
   };
 }
 
+// A donor that has missed a host's move still lists the old address. That is no second host.
+void drop_left_addresses(std::vector<Node>& hosts,
+                         const std::map<std::string, std::set<std::string>>& addresses) {
+  std::set<std::string> left;
+  for (const Node& host : hosts) left.insert(host.seen_at.begin(), host.seen_at.end());
+  for (const auto& [identity, seen_at] : addresses) {
+    if (std::ranges::count(hosts, identity, &Node::identity) != 0) continue;
+    for (const std::string& address : seen_at) left.erase(address);
+  }
+  std::erase_if(hosts, [&](const Node& host) {
+    return host.identity.empty() && !host.local_pid && left.contains(net::to_string(host.address));
+  });
+}
+
 // A host that runs keeps its plain name.
 void tell_namesakes_apart(std::vector<Node>& hosts) {
   std::map<std::string, size_t> bearers;
@@ -112,6 +126,7 @@ void account_for_owners(Survey& survey) {
         {.name = owner->at("name"), .status = fail("{}", cause), .identity = identity, .role = "host"});
   }
   for (Node& host : hosts) host.seen_at = addresses[host.identity];
+  drop_left_addresses(hosts, addresses);
   tell_namesakes_apart(hosts);
 }
 

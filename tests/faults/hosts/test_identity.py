@@ -72,12 +72,12 @@ class Machines(Rig):
     def problem(self, code):
         return str([problem for problem in self.await_problem(code)["problems"] if problem["code"] == code])
 
-    def move(self, listen):
+    def move(self, listen, unseen_by=None):
         """Restarts host0 in order at that address, and waits until the running donors know."""
         self.kill("host0", signal_number=signal.SIGTERM)
         assert start_host(self, listen=listen) is None
         wait_until(lambda: all(listen in str(self.node(donor).get("hosts"))
-                               for donor in self.donors if donor in self.alive()))
+                               for donor in self.donors if donor in self.alive() and donor != unseen_by))
 
 
 @pytest.fixture

@@ -2,6 +2,8 @@
 
 import signal
 
+import pytest
+
 from holder import Holder
 from hosts.test_identity import Machines
 from hosts.test_reboots import crash
@@ -31,6 +33,21 @@ def test_an_address_that_two_hosts_have_had_names_neither(make_rig):
     assert "several hosts" in refusal(rig, "forget", rig.address("host0"), "--force")
     rig.start_node(successor)
     holder.check()
+
+
+@pytest.mark.parametrize("then", ["stops", "runs"])
+def test_a_host_that_has_moved_is_not_listed_beside_itself(own_network, make_cluster, then):
+    """A donor misses the move. As `host0@IDENTITY` beside a host0, it would pass for a replaced machine."""
+    rig = make_cluster(Machines, donors=3)
+    Holder(rig)
+    identity = rig.await_up("host0")
+    rig.cut(["host0"], ["donor2"])
+    rig.move(f"{rig.ip('host0')}:7401", unseen_by="donor2")
+    if then == "stops":
+        rig.kill("host0")
+    hosts = rig.status_of_all_donors()["hosts"]
+    assert [host["name"] for host in hosts] == ["host0"]
+    assert "no host or donor" in refusal(rig, "forget", f"host0@{identity}", "--force")
 
 
 def test_only_the_boots_that_are_named_are_freed(own_network, make_cluster):
