@@ -128,6 +128,8 @@ struct PartitionRecord {
   std::atomic<bool> may_have_lost_pages;  // Until then no version says so.
   std::atomic<int64_t> stored_pages;      // With a version. For status: a kill may leave it one off.
   alignas(64) std::array<std::byte, 256> unjudged_reports;  // See RemovalWatch.
+  std::atomic<Instant> patrolled_at;                        // See ReadBack. Zero until the patrol begins.
+  std::atomic<Extent> next_to_patrol;
   alignas(1024) MemberRecord member;
   // Of `extents`. Never cleared.
   alignas(1024) std::array<std::atomic<bool>, kArenaExtents / kGroupExtents> groups_used;

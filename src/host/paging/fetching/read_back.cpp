@@ -56,12 +56,13 @@ Instant ReadBack::patrol(Instant now) {
   const auto& extents = map.open_extents();
   if (extents.empty()) return kNever;
   const Duration gap = kRoundOfPatrol / std::ssize(extents);
-  patrolled_at_ = std::min(patrolled_at_, now);
-  if (now < patrolled_at_ + gap) return patrolled_at_ + gap;
-  patrolled_at_ = now;
-  const auto next = extents.lower_bound(next_to_patrol_);
+  PartitionRecord& record = context_.replicas.record;
+  if (record.patrolled_at.load() == Instant()) record.patrolled_at = now;
+  if (const Instant due = record.patrolled_at.load() + gap; now < due) return due;
+  record.patrolled_at = now;
+  const auto next = extents.lower_bound(record.next_to_patrol);
   const Extent extent = next != extents.end() ? *next : *extents.begin();
-  next_to_patrol_ = extent + 1;
+  record.next_to_patrol = extent + 1;
   for (const Copy& copy : map.copies(extent)) {
     if (!map.written(extent) || !copy.complete || !map.view()[copy.donor()].up()) continue;
     map.note_unread(extent, copy.id());

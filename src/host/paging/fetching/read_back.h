@@ -80,8 +80,6 @@ class ReadBack {
   std::deque<std::pair<Instant, CopyOfExtent>> rests_;  // After a pass that left pages unread, until then.
   absl::btree_set<CopyOfExtent> resting_;
   LinkScheduler::Turn turn_;
-  Extent next_to_patrol_ = 0;
-  Instant patrolled_at_ = kNever;
   uint16_t last_request_ = 0;
 };
 
