@@ -26,6 +26,23 @@ bool may_be_open_for_writing(const fs::path& path) {
   return fcntl(file.get(), F_SETSIG, SIGURG) != 0 || fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0;
 }
 
+// A daemon that finds its state gone cannot take any program over.
+Result<> check_cannot_be_renamed(const fs::path& state_dir) {
+  std::error_code ignored;
+  for (fs::path above : {fs::absolute(state_dir, ignored), fs::weakly_canonical(state_dir, ignored)}) {
+    while (above.has_relative_path()) {
+      above = above.parent_path();
+      struct stat status{};
+      if (lstat(above.c_str(), &status) != 0) continue;
+      const bool is_open = S_ISDIR(status.st_mode) && (status.st_mode & (S_IWOTH | S_ISVTX)) == S_IWOTH;
+      if (is_open || (status.st_uid != 0 && status.st_uid != geteuid()))
+        return fail("other users can rename what is in {}; keep state-dir below directories of root's",
+                    above.string());
+    }
+  }
+  return {};
+}
+
 Result<DaemonLock> lock_state(const fs::path& state_dir, Remains& remains) {
   auto lock = DaemonLock::take(state_dir, remains);
   if (lock && !lock->has_directory_too() && !remains.any() &&
@@ -134,6 +151,7 @@ void StateDir::discard(const fs::path& state_dir, const fs::path& identity_dir) 
 Result<> StateDir::check(const Places& places) {
   FARFENCE_TRY(DaemonLock::check(places.identity_dir));
   FARFENCE_TRY(DaemonLock::check(places.state_dir));
+  FARFENCE_TRY(check_cannot_be_renamed(places.state_dir));
   FARFENCE_TRY(plan(places, [](const fs::path&) -> Result<Key> { return random_value<Key>(); }));
   return {};
 }

@@ -108,6 +108,19 @@ def test_a_folder_that_users_can_change_is_refused(rig, option, owner, mode):
     assert os.listdir(folder) == []
 
 
+@pytest.mark.parametrize("owner, mode", [(NOBODY["user"], 0o755), (0, 0o777)], ids=["a user's", "open"])
+def test_so_is_a_state_that_users_could_rename(rig, owner, mode):
+    rig.kill("host0")
+    above = rig.memory / "made-before"
+    above.mkdir()
+    above.chmod(mode)
+    os.chown(above, owner, 0)
+    words = rig.command_of("host0", state_dir=above / "farfence" / "state")
+    for command in [*words, "--check-config"], words:
+        assert f"other users can rename what is in {above}" in execute(command, check=False, timeout=20).stderr
+    assert os.listdir(above) == []
+
+
 def test_a_donor_makes_no_such_folder_whatever_its_umask(rig):
     folder = rig.dir / "shared"
     rig.wrap("donor0", ["sh", "-c", 'umask 0; exec "$0" "$@"'])
