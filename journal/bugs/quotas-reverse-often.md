@@ -11,6 +11,21 @@ Its demand rose by 64, 128 and 256 frames, which is the 1.7 MiB, and fell back t
 
 **Cost.** Up to an eighth of such a quota can stand empty for that minute.
 
-**Still open.** On real daemons, on an overloaded machine, the worst quota reversed once in a minute in one run, and five times in a second, on later code. That was not traced.
+**Turns had two more causes.** On an overloaded machine, misses are slow enough for these jobs to take turns.
 
-**Tests.** `Controller.ReversesTheQuotasOf48SteadyProgramsOnceAMinuteAtMost`, in simulated time. In its three minutes the worst quota reversed six times without the fix, and twice with it. The expected failure is `test_the_quotas_of_48_steady_programs_settle`, in `tests/faults/cache/test_fair_shares.py`.
+- What a job had yet to fill of its turn was lent to all the others, and taken back piece by piece. It is now kept for that job while it misses. A first version kept it for a stopped job too, and a newcomer then starved.
+- The job that gets what is left followed every change of the pool. Once it has had to give way, it now grows no more until it moves up in the line.
+
+Frames by which a job's need is overrated now stand empty for its turn.
+
+| Real daemons, three busy cores, two runs of 130 s each | Worst quota's reversals | All 48 |
+|---|--:|--:|
+| Before | 5, 3 | 66, 56 |
+| With the first change | 7, 6 | 30, 33 |
+| With both | 1, 3 | 4, 20 |
+
+The machine's load fell from about 80 to 50 meanwhile, and the first of the last runs may have had no turns.
+
+**Still open.** A job that takes turns rose and fell three times within seconds, as those ahead of it left the line.
+
+**Tests.** `Controller.ReversesTheQuotasOf48SteadyProgramsOnceAMinuteAtMost`, in simulated time. In its three minutes the worst quota reversed six times without the fix, and twice with it. `Controller.NorMoreOftenIfJobsTakeTurns` gave five and one. `Turns.DoNotLetTheNextInLineFollowEveryChangeOfThePool` has the last cause. The expected failure is `test_the_quotas_of_48_steady_programs_settle`, in `tests/faults/cache/test_fair_shares.py`.

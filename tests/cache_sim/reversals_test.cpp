@@ -75,20 +75,21 @@ struct WatchedQuota {
   }
 };
 
-TEST(Controller, ReversesTheQuotasOf48SteadyProgramsOnceAMinuteAtMost) {
+// In three minutes. Each touches `rate` pages for each second of thinking.
+int most_reversals_among_steady_programs(uint32_t runs, double rate) {
   constexpr uint32_t kMebibyte = 256;
-  constexpr uint64_t kCache = uint64_t{512} * kMebibyte;
+  const uint64_t cache = uint64_t{512} * kMebibyte * runs / 48;
   std::vector<bench::Program> programs;
-  for (uint32_t i = 0; i < kRuns; ++i) {
+  for (uint32_t i = 0; i < runs; ++i) {
     programs.push_back({.name = std::to_string(i),
                         .shape = bench::Shape::hot_set,
                         .pages = 40 * kMebibyte,
-                        .rate = 4000,
+                        .rate = rate,
                         .hot = (6 + i % 6 * 4) * kMebibyte,
                         .seed = i + 1,
                         .latency = i % 3 == 0});
   }
-  const auto host = make_sim_host({kCache});
+  const auto host = make_sim_host({cache});
   host->start(programs);
   host->run_for(70s);
   std::vector<WatchedQuota> quotas;
@@ -96,9 +97,17 @@ TEST(Controller, ReversesTheQuotasOf48SteadyProgramsOnceAMinuteAtMost) {
   for (Duration time{}; time < 3min; time += 100ms) {
     host->run_for(100ms);
     for (size_t i = 0; const bench::Progress& progress : host->progress())
-      quotas[i++].follow(progress.quota, kCache / kRuns);
+      quotas[i++].follow(progress.quota, cache / runs);
   }
-  EXPECT_LE(std::ranges::max(quotas, {}, &WatchedQuota::reversals).reversals, 3);
+  return std::ranges::max(quotas, {}, &WatchedQuota::reversals).reversals;
+}
+
+TEST(Controller, ReversesTheQuotasOf48SteadyProgramsOnceAMinuteAtMost) {
+  EXPECT_LE(most_reversals_among_steady_programs(kRuns, 4000), 3);
+}
+
+TEST(Controller, NorMoreOftenIfJobsTakeTurns) {
+  EXPECT_LE(most_reversals_among_steady_programs(9, 40'000), 3);
 }
 
 }  // namespace

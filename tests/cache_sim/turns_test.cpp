@@ -1,4 +1,6 @@
 // Jobs that do not fit the cache together.
+#include "host/cache/control/turns.h"
+
 #include <gtest/gtest.h>
 
 #include "bench/quotas/experiment.h"
@@ -43,6 +45,20 @@ TEST(Turns, ComeToEachOfThreeJobsThatNeverEnd) {
       good_seconds += trace.between(time, time + 1s).miss_ratio(i) < 0.01 ? 1 : 0;
     EXPECT_GE(good_seconds, 45) << "job " << i;
   }
+}
+
+TEST(Turns, DoNotLetTheNextInLineFollowEveryChangeOfThePool) {
+  host::Tenant first{.limit = 1000, .stall_now = 1, .turn = host::Turn{.place = 0, .need = 600}};
+  host::Tenant next = first;
+  next.turn->place = 1;
+  const auto left_of = [&](uint64_t frames, Duration time) {
+    host::arrange_turns(std::array{&first, &next}, frames, Instant(time));
+    return next.turn->frames;
+  };
+  EXPECT_EQ(left_of(1000, 1s), 400);
+  EXPECT_EQ(left_of(900, 2s), 300);
+  EXPECT_EQ(left_of(1000, 3s), 300);
+  EXPECT_EQ(left_of(1000, 61s), 600);
 }
 
 TEST(Turns, AreNotForJobsThatWouldNotFitAlone) { EXPECT_FALSE(ever_take_turns(job(3))); }

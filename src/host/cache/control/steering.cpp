@@ -65,6 +65,7 @@ bool Steering::tick(Instant now) {
     steered.trust = trust_in(*steered.run, steered.tenant);
     adopt_quota(steered);
     steered.run->quota = steered.tenant.quota;
+    steered.run->fills_its_turn = steered.tenant.turn && steered.tenant.stall_now > 0;
     steered.run->fair_share = steered.tenant.fair_share;
     for (Account* account : steered.accounts) account->update_member();
   }

@@ -31,6 +31,7 @@ struct Turn {
   size_t place = 0;
   uint64_t need = 0;
   uint64_t frames = 0;     // Its quota for now.
+  bool was_cut = false;    // At this place in the line.
   Instant began = kNever;  // When it came to the front.
   int epochs_of_doubt = 0;
 };

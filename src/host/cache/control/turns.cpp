@@ -124,14 +124,18 @@ void rotate(Line& line, Instant now) {
   std::ranges::rotate(line, line.begin() + 1);
 }
 
-// A curve only guesses at what a job needs, so that grows for as long as the job is slowed.
+// A curve only guesses at what a job needs, so that grows for as long as the job is slowed. One that has had
+// to give way to those ahead grows no more until it moves up, or it would follow every change of the pool.
 void deal(const Line& line, uint64_t pool) {
   for (const Tenant* job : line) pool = minus_or_zero(pool, job->least);
   for (size_t place = 0; Tenant * job : line) {
     Turn& turn = *job->turn;
+    turn.was_cut &= place != 0 && place == turn.place;
     turn.place = place++;
     if (stall_now(*job) > kSlowed) turn.need = std::max(turn.need, job->usable);
-    const uint64_t more = std::min(pool, minus_or_zero(std::min(turn.need, job->limit), job->least));
+    const uint64_t wanted = std::min(turn.was_cut ? turn.frames : turn.need, job->limit);
+    const uint64_t more = std::min(pool, minus_or_zero(wanted, job->least));
+    turn.was_cut |= job->least + more < turn.frames;
     turn.frames = job->least + more;
     pool -= more;
   }

@@ -137,8 +137,9 @@ struct RunEntry {
   bool overdue = false;  // It is gathering, and has found no frames but those of services.
   std::string refusal;
 
-  uint64_t quota = 0;          // By the controller. What the run does not use of it goes to others.
-  bool is_taken_over = false;  // And the controller has yet to learn of its quota.
+  uint64_t quota = 0;           // By the controller. What the run does not use of it goes to others.
+  bool is_taken_over = false;   // And the controller has yet to learn of its quota.
+  bool fills_its_turn = false;  // It is about to use all its quota, so none of that is lent.
   uint64_t fair_share = 0;
   uint64_t allowance = 0;  // Of its members together.
   // The working minimums that its share has no room for. Like local memory, they lie beside the cache.

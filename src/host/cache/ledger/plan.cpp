@@ -95,6 +95,7 @@ class Planner {
     if (tier == Tier::quota || tier == Tier::reuse)
       sum.ceiling = std::min(sum.ceiling, std::max({with_room_to_grow(valued, window_), pinned, trusted}));
     if (tier == Tier::quota) sum.ceiling = std::min(sum.ceiling, std::max(run.quota, pinned));
+    if (tier == Tier::quota && run.fills_its_turn) sum.ceiling = std::max(sum.ceiling, run.quota);
     const uint64_t own = run.usable_reservation();
     // An owner leaves its relatives none of the reservation, so their window lies beyond it.
     if (tier == Tier::window) sum.ceiling = std::min(sum.ceiling, window_ + (run.owner != nullptr ? own : 0));
