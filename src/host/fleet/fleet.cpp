@@ -36,6 +36,7 @@ Instant Fleet::tick(Sender& sender, Instant now) {
   Instant next = now + DonorWatch::kRestWithout;
   {
     const std::lock_guard lock(state_.mutex);
+    state_.mend_record();
     state_.last_tick = now;
     state_.watching = !restoring_;
     watch.note_if_cut_off(now);

@@ -107,9 +107,9 @@ class Fleet {
   ThirdCopies& thirds() { return state_.thirds; }
   [[nodiscard]] ExtentSums sums() const;
 
-  wire::Version next_version() { return ++state_.record.last_version; }
-  [[nodiscard]] uint64_t last_fork() const { return state_.record.last_fork; }
-  uint64_t next_fork() { return ++state_.record.last_fork; }
+  wire::Version next_version() { return state_.versions.next(); }
+  [[nodiscard]] uint64_t last_fork() const { return state_.forks.last(); }
+  uint64_t next_fork() { return state_.forks.next(); }
 
  private:
   // What this host said in its last heartbeat to a donor.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/result.h"
+
 namespace farfence::host {
 
 FleetState::FleetState(HostRecord& host_record, FleetOptions fleet_options)
@@ -25,6 +27,12 @@ wire::Reserved FleetState::reserved() const {
       total += wire::Reserved::of(room->unused_of(room->announced), room->copies);
   }
   return total;
+}
+
+void FleetState::mend_record() {
+  const bool overwritten_by_backup_that_lacks_donors = record.donor_count < view.size();
+  FARFENCE_CHECK(!overwritten_by_backup_that_lacks_donors);
+  for (RecordedCount* count : {&versions, &copy_ids, &forks}) count->mend_record();
 }
 
 void FleetState::update(DonorIndex donor, const DonorView& changed) {

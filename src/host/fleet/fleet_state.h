@@ -9,6 +9,7 @@
 #include "host/fleet/group.h"
 #include "host/fleet/run_room.h"
 #include "host/link/outgoing.h"
+#include "host/state/recorded_count.h"
 #include "host/state/records.h"
 
 namespace farfence::host {
@@ -72,8 +73,13 @@ struct FleetState {
   // By this host's runs. Under the lock.
   [[nodiscard]] wire::Reserved reserved() const;
   void update(DonorIndex donor, const DonorView& changed);
+  // In case a backup was written over it. Under the lock.
+  void mend_record();
 
   HostRecord& record;
+  RecordedCount versions{record.last_version};
+  RecordedCount copy_ids{record.last_copy};
+  RecordedCount forks{record.last_fork};
   const FleetOptions options;
   std::atomic<uint64_t> revision = 1;
   std::atomic<int64_t> committed_extents = 0;

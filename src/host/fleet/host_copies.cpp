@@ -24,8 +24,8 @@ void HostCopies::restore(std::span<const CopyRef> copies) {
 
 CopyRef HostCopies::register_copy(DonorIndex donor) {
   blind_spell_.on_new_copy(state_.last_tick);
-  wire::CopyId id = ++state_.record.last_copy;
-  while (registers_[donor].knows(id)) id = ++state_.record.last_copy;  // A stray may have any name.
+  wire::CopyId id = state_.copy_ids.next();
+  while (registers_[donor].knows(id)) id = state_.copy_ids.next();  // A stray may have any name.
   registers_[donor].add(id);
   ++state_.words[donor].own_copies;
   ++state_.view[donor].committed_extents;

@@ -8,6 +8,16 @@
 
 namespace farfence::host {
 
+bool is_newer(const PartitionRecord& record, const HostRecord& host) {
+  for (Extent extent = 0; extent < kArenaExtents; ++extent) {
+    if (!record.groups_used[extent / kGroupExtents]) continue;
+    for (const CopyRef copy : record.extents[extent].copies) {
+      if (copy.id != 0 && copy.donor >= host.donor_count) return true;
+    }
+  }
+  return record.latest_version > host.last_version;
+}
+
 bool back_extents(PartitionRecord& record, std::span<const Extent> ascending) {
   while (!ascending.empty()) {
     const Extent first = ascending.front();

@@ -146,6 +146,8 @@ struct PartitionRecord {
   }
 };
 
+// Whether it names a version or a donor that the host's record lacks.
+bool is_newer(const PartitionRecord& record, const HostRecord& host);
 // False if the file system is full.
 [[nodiscard]] bool back_extents(PartitionRecord& record, std::span<const Extent> ascending);
 // A daemon that dies must unmap its records before the next can start, which takes a second for every 4 TiB.

@@ -17,6 +17,7 @@ from record import PATIENCE
 from runs import ask, next_line, restart_host, shell, start_host, tell
 from hosts.test_identity import KERNEL_BOOT, Machines
 from repair.test_rescue import await_rescue, count_copies, destroy
+from stores import test_misplaced_pages as misplaced
 
 # Marks one half of its pages for each "write", and counts those without a mark at any other line.
 MARKER = """
@@ -204,6 +205,27 @@ def test_an_old_state_that_is_written_under_a_running_daemon_is_not_served(rig):
     rig.await_exit("host0")
     assert start_host(rig) is None
     assert program.wait(PATIENCE) == -signal.SIGKILL
+
+
+@pytest.mark.parametrize("backup_lacks", ["versions", "a donor"])
+def test_a_backup_over_the_hosts_record_in_use_has_no_write_dropped(rig, backup_lacks):
+    rig.await_health()
+    record = rig.state("host0") / "host"
+    backup = record.read_bytes()
+    if backup_lacks == "a donor":
+        rig.add_donor(512)
+        rig.await_health()
+    program = misplaced.writer(rig, 0, "1 1", "2 1")
+    with open(record, "r+b") as file:
+        file.write(backup)
+    if backup_lacks == "a donor":
+        wait_until(lambda: "backup_that_lacks_donors" in rig.logs()["host0"], what="the daemon to stop")
+        rig.await_exit("host0")
+        assert start_host(rig) == 1 and "older than the page table" in rig.logs()["host0"]
+        return
+    assert ask(program, "3 1") == misplaced.RIGHT
+    restart_host(rig)
+    assert ask(program, "check") == misplaced.RIGHT
 
 
 def test_a_backup_beside_its_record_is_ignored(rig):

@@ -153,7 +153,7 @@ Result<std::vector<Processes::Survivor>> Processes::find_survivors() {
       bury(replicas);
       continue;
     }
-    if (record.mapping.as<PartitionRecord>()->latest_version > state_.host().last_version) {
+    if (is_newer(*record.mapping.as<PartitionRecord>(), state_.host())) {
       return fail(
           "the host's file in state-dir is older than the page table of process {}; bring the right one "
           "back, or end the programs and remove that directory",
