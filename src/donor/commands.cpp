@@ -27,8 +27,12 @@ Json status(const Donor& donor, Instant now) {
   Store& store = donor.store();
   const DonorReport report = donor.report();
   Json donors = Json::array();
-  for (const auto& [address, name, draining] : report.donors) {
-    donors.push_back({{"name", name.view()}, {"address", net::to_string(address)}, {"draining", draining}});
+  for (const Directory::Entry& other : report.donors) {
+    donors.push_back({{"name", other.name.view()},
+                      {"address", net::to_string(other.address)},
+                      {"draining", other.draining},
+                      {"has_moved", other.has_moved},
+                      {"seconds_since_heard", std::max(0.0, to_seconds(now - other.heard))}});
   }
   Json hosts = Json::array();
   for (const HostReport& host : report.hosts) hosts.push_back(describe(host, now));

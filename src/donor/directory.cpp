@@ -60,7 +60,9 @@ std::vector<Directory::Entry> Directory::entries() const {
   const std::lock_guard lock(mutex_);
   std::vector<Entry> entries;
   for (const auto& [address, peer] : peers_) {
-    if (peer.listed) entries.push_back({address, peer.name, peer.row.drain != wire::Drain::none});
+    if (!peer.listed) continue;
+    const bool has_moved = peer.row.identity != 0 && peer.row.configured_extents == 0;
+    entries.push_back({address, peer.name, peer.row.drain != wire::Drain::none, has_moved, peer.heard});
   }
   return entries;
 }
@@ -82,6 +84,7 @@ void Directory::on_heartbeat(const Entry& from, uint64_t row_version, Instant no
   Peer* peer = find_or_add(from.address);
   if (peer == nullptr) return;
   peer->name = from.name;
+  peer->heard = now;
   if (!peer->listed) {
     list(*peer, {});
     if (!peer->seed) call_at(*peer, now + kSeedInterval);
@@ -97,6 +100,7 @@ void Directory::on_reply(Address from, const wire::DonorInfo& info, std::span<co
   if (found == peers_.end()) return;
   Peer& peer = found->second;
   peer.name = info.name;
+  peer.heard = now;
   const bool was_silent = std::exchange(peer.unanswered, 0) > 1;
   const bool is_new = peer.row.identity != info.identity;
   if (is_new || was_silent) {

@@ -33,6 +33,8 @@ class Directory {
     Address address;
     Name name;
     bool draining = false;
+    bool has_moved = false;  // Its store has since answered at another address.
+    Instant heard{};
   };
 
   struct Call {
@@ -82,6 +84,7 @@ class Directory {
     bool remembered = false;
     uint32_t unanswered = 0;
     uint64_t digest = 0;
+    Instant heard{};
     Instant due{};
   };
 

@@ -75,9 +75,16 @@ void drop_forgotten(std::vector<Node>& nodes, wire::Role role, const Members& me
 void set_aside_left_addresses(Survey& survey, const Members& members) {
   std::set<std::string> stores;
   for (const Member& member : members.current(wire::Role::donor)) stores.insert(member.identity);
+  std::set<std::string> moved;  // This outlasts the store.
+  for (const Node& witness : survey.donors) {
+    for (const Json& entry : list_of(witness, "donors")) {
+      if (entry.value("has_moved", false)) moved.insert(entry.at("address"));
+    }
+  }
   std::set<std::string> left;
   for (const Json& member : members.to_json()) {
-    if (member.at("forgotten") == true && stores.contains(member.at("identity")))
+    if (member.at("forgotten") == true &&
+        (stores.contains(member.at("identity")) || moved.contains(member.at("address"))))
       left.insert(member.at("address"));
   }
   const auto is_left = [&](const Node& donor) {

@@ -278,6 +278,10 @@ void check_donors(const Survey& survey, Problems& problems) {
         {"PATH_DOWN", "warn", "no contact from " + some_of(paths),
          "Those hosts treat a running donor as dead.",
          "Unless the donor has just started, check the network and the firewall between them."});
+  } else if (const auto cuts = cuts_between_donors(survey); !cuts.empty()) {
+    problems.push_back({"PATH_DOWN", "warn", "no contact from " + some_of(cuts),
+                        "Those donors cannot repair each other's copies.",
+                        "Check the network and the firewall between them."});
   }
 }
 

@@ -194,7 +194,9 @@ RoomLeft room_left(const Survey& survey) {
           table.extents};
 }
 
-Bearable bearable_loss(const Survey& survey) { return room_for_status(survey).bearable_loss(); }
+Bearable bearable_loss(const Survey& survey) {
+  return cuts_between_donors(survey).empty() ? room_for_status(survey).bearable_loss() : Bearable::nothing;
+}
 
 std::optional<std::string> why_no_third_copies(const Survey& survey) {
   return lack_of_room(survey, room_for_status(survey), kMostCopies, "the donors that take pages");
@@ -216,6 +218,8 @@ std::vector<std::string> objections_to_stopping(const Survey& survey, const Node
   object_to_lack_of_room(survey, donor, kLeastCopies, objections);
   if (objections.empty()) object_to_misplaced_room(survey, donor, objections);
   if (is_down(survey, donor)) return objections;
+  if (const auto cuts = cuts_between_donors(survey, &donor); !cuts.empty())
+    objections.push_back("a repair may be impossible, since there is no contact from " + some_of(cuts));
   const uint64_t unchecked = total_of(survey.hosts, "unchecked_bytes");
   if (const uint64_t single = total_of(survey.hosts, "single_copy_bytes"); single > unchecked)
     objections.push_back(format_size(single) + " is still being repaired");

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "base/geometry.h"
@@ -179,6 +180,24 @@ std::optional<std::string> Views::ailment_of(const Node& donor) const {
   }
   if (hosts.empty()) return std::nullopt;
   return fmt::format("{} is {} (seen from {})", donor.name, ailment, some_of(hosts));
+}
+
+std::vector<std::string> cuts_between_donors(const Survey& survey, const Node* except) {
+  constexpr double kSilentSeconds = 15;  // Donors call each other every ten or eleven.
+  const auto counts = [&](const Node& donor) {
+    return &donor != except && donor.status && donor.status->value("uptime_seconds", 0.0) > kSilentSeconds;
+  };
+  std::vector<std::string> cuts;
+  for (const Node& witness : survey.donors | std::views::filter(counts)) {
+    std::set<std::string> heard{witness.name};
+    for (const Json& entry : list_of(witness, "donors")) {
+      if (entry.value("seconds_since_heard", 0.0) <= kSilentSeconds) heard.insert(entry.at("name"));
+    }
+    for (const Node& other : survey.donors | std::views::filter(counts)) {
+      if (!heard.contains(other.name)) cuts.push_back(witness.name + " to " + other.name);
+    }
+  }
+  return cuts;
 }
 
 std::vector<Node> accepting_donors(const Survey& survey, const Node* except) {

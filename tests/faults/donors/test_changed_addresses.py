@@ -3,6 +3,7 @@
 import signal
 import time
 
+from fleets import holds_within
 from local_cluster import wait_until
 from record import PATIENCE
 from rig import Rig
@@ -77,6 +78,13 @@ def test_a_donor_at_a_new_address_is_one_donor(rig):
     rig.revive("donor3")
     rig.wait_for(lambda status: status["health"] == "ok" and len(status["donors"]) == 4)
     wait_until(lambda: rig.cli("ok-to-stop", "donor3", check=False).returncode == 0, PATIENCE)
+
+
+def test_it_still_is_after_its_next_reboot(rig):
+    test_a_donor_at_a_new_address_is_one_donor(rig)
+    rig.restart("donor3", empty=True)
+    rig.wait_for(lambda status: [donor["state"] for donor in status["donors"]].count("up") == 4)
+    assert not holds_within(5, lambda: len(rig.status()["donors"]) > 4), "its old address is back"
 
 
 def test_each_donor_whose_address_was_taken_is_shown(rig):

@@ -36,6 +36,17 @@ def test_a_donor_that_only_the_command_misses_is_unknown(make_rig, command):
     assert "donor0" in refusal(rig, *command.split())
 
 
+def test_no_repair_is_promised_between_donors_that_cannot_reach_each_other(make_rig):
+    rig = make_rig(donors=3)
+    writer(rig, 0, "1 1")
+    rig.cut(["donor2"], ["donor0", "donor1"])
+    status = rig.wait_for(lambda status: "donor2 to donor1" in str(status["problems"]))
+    assert status["repairable_loss"] == "nothing"
+    assert "donor2 to donor1" in refusal(rig, "ok-to-stop", "donor0")
+    rig.heal()
+    wait_until(lambda: rig.cli("ok-to-stop", "donor0", check=False).returncode == 0, PATIENCE)
+
+
 def test_a_donor_that_no_host_hears_may_be_stopped_and_forgotten(rig):
     program = writer(rig, 0, "1 1")
     rig.kill("donor0")
