@@ -128,6 +128,12 @@ bool is_out_of_sight(const std::string& membership, std::string_view controller,
   return paths.rbegin()->second != "/" || !has_the_machines_namespace(proc);
 }
 
+bool is_in_frozen_cgroup(const std::string& pid) {
+  return std::ranges::any_of(cgroups_of(cgroup_membership(pid), "freezer"), [](const Cgroup& cgroup) {
+    return word_in(cgroup.directory / (cgroup.is_v1 ? "freezer.self_freezing" : "cgroup.freeze")) == "1";
+  });
+}
+
 CpuQuota cpu_quota(const std::string& pid, const fs::path& proc) {
   CpuQuota strictest;
   for (const Cgroup& cgroup : cgroups_of(cgroup_membership(pid, proc), "cpu", proc)) {

@@ -27,6 +27,9 @@ std::vector<Cgroup> cgroups_of(const std::string& membership, std::string_view c
 bool is_out_of_sight(const std::string& membership, std::string_view controller,
                      const std::filesystem::path& proc = "/proc");
 
+// Or is being frozen.
+bool is_in_frozen_cgroup(const std::string& pid);
+
 struct CpuQuota {
   double cores = HUGE_VAL;
   std::filesystem::path cgroup;  // Empty if none has a quota.

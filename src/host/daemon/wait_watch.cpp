@@ -2,6 +2,7 @@
 
 #include <poll.h>
 
+#include "base/cgroups.h"
 #include "base/proc_files.h"
 #include "base/process.h"
 #include "host/daemon/fault_counts.h"
@@ -24,7 +25,7 @@ bool has_sleepers(const Userfault& arena, StripeSet stripes) {
 
 bool is_stopped(int pid) {
   const std::string state = word_in(fmt::format("/proc/{}/status", pid), "State:");
-  return state == "T" || state == "t";
+  return state == "T" || state == "t" || is_in_frozen_cgroup(std::to_string(pid));
 }
 
 }  // namespace
@@ -62,16 +63,30 @@ void WaitWatch::Watched::look_at_threads(ServedProcess& process, bool any_sleeps
   const LastFaults::ByThread reported = process.take_last_faults();
   std::map<int, Access> earlier = std::exchange(accesses, {});
   for (const auto& [thread, page] : reported) accesses[thread].page = page;
-  oldest_access = kNever;
+  lasting.clear();
   for (auto& [thread, access] : earlier) {
     const auto again = reported.find(thread);
     if (again != reported.end() ? again->second != access.page : !any_sleeps) continue;
-    const std::string task = fmt::format("/proc/{}/task/{}", process.pid(), outer_tid(process.pid(), thread));
-    if (again == reported.end() && word_in(task + "/wchan") != "handle_userfault") continue;
-    access.standstill.observe(true, faults_completed(task));
+    access.task = fmt::format("/proc/{}/task/{}", process.pid(), outer_tid(process.pid(), thread));
+    if (again == reported.end() && word_in(access.task + "/wchan") != "handle_userfault") continue;
+    access.standstill.observe(true, faults_completed(access.task));
     accesses[thread] = access;
-    if (access.standstill.since < now) oldest_access = std::min(oldest_access, access.standstill.since);
+    if (access.standstill.since < now) lasting.push_back(access);
   }
+  std::ranges::sort(lasting, {}, [](const Access& access) { return access.standstill.since; });
+}
+
+// One access may wait for several things in turn. Only if none is known is the fault itself to blame.
+Wait WaitWatch::Watched::oldest_access(const channel::Holds& holds, Wait reported, Instant now) const {
+  constexpr Duration kLongerThanAMiss = 10ms;
+  const auto oldest = std::ranges::find_if(
+      lasting, [](const Access& access) { return faults_completed(access.task) == access.standstill.count; });
+  if (oldest == lasting.end()) return {};
+  const Instant since = oldest->standstill.since;
+  if (holds.stop(oldest->page, /*write=*/true))
+    return {since, holds.forking ? "a fork" : "another thread's memory call"};
+  if (reported.since < now - kLongerThanAMiss) return {since, reported.for_what};
+  return {since, "a fault that is served and does not end"};
 }
 
 // A wait that was there when this daemon started may have begun as soon as the last one looked away.
@@ -81,7 +96,7 @@ Wait WaitWatch::Watched::longest(const ServedProcess& process, Wait reported, In
       std::min({Wait{fork.since_if_still(channel.mailbox.fork_edges), "a fork"},
                 Wait{call.since_if_still(channel.mailbox.answered), "an allocation or another call"},
                 Wait{faults.since_if_still(channel.statistics.faults), "the host daemon to serve a fault"},
-                Wait{oldest_access, "a fault that is served and does not end"}});
+                oldest_access(channel.holds, reported, now)});
   Wait longest = std::min(reported, seen);
   if (longest.since < std::min(first_look + kTimeToNotice, now - kInterval))
     longest.since = std::min(longest.since, calm_before_restart);
@@ -89,11 +104,13 @@ Wait WaitWatch::Watched::longest(const ServedProcess& process, Wait reported, In
 }
 
 Instant WaitWatch::tick(Instant now) {
-  std::map<uint64_t, Watched> watched;
+  decltype(by_channel_) watched;
   for (const auto& process : processes_.list()) {
     const uint64_t channel = process->origin().link.inode();
-    if (const auto known = by_channel_.find(channel); known != by_channel_.end()) watched.insert(*known);
-    watched[channel].look(*process, now);
+    const auto known = by_channel_.find(channel);
+    Watched one = known != by_channel_.end() ? *known->second : Watched{};
+    one.look(*process, now);
+    watched[channel] = std::make_shared<const Watched>(std::move(one));
     process->read_leftover_reports();
   }
   const std::lock_guard lock(mutex_);
@@ -116,10 +133,10 @@ void WaitWatch::end_handshake(Handshake handshake) {
 
 Wait WaitWatch::longest(const ServedProcess& process, Wait reported, Instant now) const {
   std::unique_lock lock(mutex_);
-  const auto watched = by_channel_.find(process.origin().link.inode());
-  const Wait longest =
-      watched != by_channel_.end() ? watched->second.longest(process, reported, now) : reported;
+  const auto known = by_channel_.find(process.origin().link.inode());
+  const std::shared_ptr<const Watched> watched = known != by_channel_.end() ? known->second : nullptr;
   lock.unlock();
+  const Wait longest = watched ? watched->longest(process, reported, now) : reported;
   return longest.since < now - kInterval && is_stopped(process.pid()) ? Wait{} : longest;
 }
 

@@ -9,7 +9,7 @@
 namespace farfence::host {
 
 // Watches from outside for waits that a partition may know nothing of, because its threads are stuck or have
-// missed something, or because there is no partition yet. A process that is stopped waits for nothing.
+// missed something, or because there is no partition yet. A stopped or frozen process awaits nothing.
 // Safe for any thread, but only one may tick.
 class WaitWatch {
  public:
@@ -48,6 +48,7 @@ class WaitWatch {
   struct Access {
     Page page = 0;
     Standstill standstill;
+    std::string task;  // The thread's folder in /proc.
   };
   struct Watched {
     Instant first_look = kNever;
@@ -56,11 +57,12 @@ class WaitWatch {
     Standstill call;
     Standstill faults;  // Threads sleep, and no report is read.
     std::map<int, Access> accesses;
-    Instant oldest_access = kNever;
+    std::vector<Access> lasting;  // Those that two looks have found unfinished, the oldest first.
 
     void look(ServedProcess& process, Instant now);
     void look_at_threads(ServedProcess& process, bool any_sleeps, Instant now);
     [[nodiscard]] Wait longest(const ServedProcess& process, Wait reported, Instant now) const;
+    [[nodiscard]] Wait oldest_access(const channel::Holds& holds, Wait reported, Instant now) const;
   };
 
   const Processes& processes_;
@@ -68,7 +70,7 @@ class WaitWatch {
   std::atomic<uint64_t> accepted_ = 0;
 
   mutable std::mutex mutex_;  // Not held over /proc, which can block.
-  std::map<uint64_t, Watched> by_channel_;
+  std::map<uint64_t, std::shared_ptr<const Watched>> by_channel_;
   Standstill door_queue_;
   std::list<Attaching> handshakes_;  // The oldest first.
 };

@@ -111,7 +111,6 @@ def test_jobs_start_together_over_slow_links_after_a_rest(make_rig):
         assert not silences_in_a_wave(), "no node failed, but writes went around a silent donor"
 
 
-@pytest.mark.known_bug("status-reports-an-ended-wait", shows="the wait is over", depends_on_timing=True)
 def test_status_reports_no_wait_once_the_program_runs_again(make_rig):
     rig = make_rig(donors=2)
     job = Actor(rig, "job", "fill 32", "read", limit="4M")

@@ -11,8 +11,10 @@ from pathlib import Path
 
 import pytest
 
+from actors import Actor
+from cgroups import Cgroup, made_or_skipped
 from local_cluster import MiB, wait_until
-from record import CLIENTS
+from record import CLIENTS, PATIENCE
 
 TOUCHER = """
 import ctypes, mmap, sys, threading, time
@@ -63,9 +65,32 @@ def long_wait_in(status):
 
 def await_long_wait(rig):
     """Returns what status says of it."""
-    status = rig.wait_for(long_wait_in, 15)
+    status = rig.wait_for(long_wait_in, 5)
     assert status["health"] != "ok"
     return long_wait_in(status)
+
+
+def await_long_wait_of(rig, pid):
+    """The same, with the five seconds counted from the last fault that the kernel saw the process finish."""
+    first_seen = {}
+
+    def reported():
+        fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")")[-1].split()
+        still_for = time.monotonic() - first_seen.setdefault((fields[7], fields[9]), time.monotonic())
+        status = rig.status()
+        assert status["health"] != "ok" if long_wait_in(status) else still_for < 5
+        return long_wait_in(status)
+
+    return wait_until(reported, PATIENCE)
+
+
+def has_unread_fault(pid):
+    """By the kernel's account of a daemon's userfaultfds."""
+    for descriptor in Path(f"/proc/{pid}/fdinfo").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if re.search(r"^pending:\s*[1-9]", descriptor.read_text(), re.MULTILINE):
+                return True
+    return False
 
 
 def await_calm(rig):
@@ -82,18 +107,34 @@ def start_paused(rig, statement):
 
 @pytest.mark.parametrize("run_class, pool, waits_for", [
     ("latency", "urgent", "fault"), ("latency", "bulk-service", "frame"),
-    ("batch", "urgent-batch", "fault"), ("batch", "bulk", "fault|frame|donor")])
+    ("batch", "urgent-batch", "fault"), ("batch", "bulk", "frame|donor")])
 def test_status_is_not_ok_while_a_program_waits_for_a_cause_that_nothing_else_sees(rig, run_class, pool, waits_for):
-    """A batch program that seems to scan has its faults served by the bulk pool, and so could wait for either."""
+    """If a batch program seems to scan, its faults move to the bulk pool, and nobody reads them."""
     recorder = rig.recorder(roles="w", run_class=run_class)
     time.sleep(0.5)  # For its last write-backs.
     with frozen(rig.pid("host0"), pool):
         recorder.do("work")
-        what = await_long_wait(rig)
+        what = await_long_wait_of(rig, recorder.process.pid)
+        if pool == "bulk" and has_unread_fault(rig.pid("host0")):
+            waits_for = "the host daemon to serve a fault"
         assert "recorder on host0 has waited" in what and re.search(waits_for, what)
     recorder.await_progress()
     await_calm(rig)
     rig.verify()
+
+
+def test_a_frozen_program_waits_for_nothing(rig):
+    with made_or_skipped(Cgroup, "freezer") as cgroup:
+        job = Actor(rig, "job", "fill 16", cgroup=cgroup)
+        try:
+            with frozen(rig.pid("host0"), "bulk"):
+                job.tell("take 64")
+                rig.wait_for(long_wait_in)
+                (cgroup.path / "freezer.state").write_text("FROZEN")
+                assert not long_wait_in(rig.status())
+        finally:
+            (cgroup.path / "freezer.state").write_text("THAWED")
+            job.kill()
 
 
 def test_status_is_not_ok_while_a_call_waits(rig):
