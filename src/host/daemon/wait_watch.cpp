@@ -54,6 +54,7 @@ void WaitWatch::Watched::look(ServedProcess& process, Instant now) {
   const bool any_sleeps = has_sleepers(*origin.arena, stripes);
   faults.observe(any_sleeps, channel.statistics.faults);
   look_at_threads(process, any_sleeps, now);
+  if (!channel.orders_settled()) escort.look(process.pid(), origin.replicas->record.client.evictor_tid);
   calm_at = std::min(now, longest(process, {}, now).since);
 }
 

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "host/daemon/processes/processes.h"
+#include "host/daemon/stalls/stop_escort.h"
 
 namespace farfence::host {
 
@@ -58,6 +59,7 @@ class WaitWatch {
     Standstill faults;  // Threads sleep, and no report is read.
     std::map<int, Access> accesses;
     std::vector<Access> lasting;  // Those that two looks have found unfinished, the oldest first.
+    StopEscort escort;
 
     void look(ServedProcess& process, Instant now);
     void look_at_threads(ServedProcess& process, bool any_sleeps, Instant now);

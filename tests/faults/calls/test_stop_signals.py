@@ -8,7 +8,7 @@ import pytest
 
 from actors import Actor
 from fleets import holds_within
-from local_cluster import wait_until
+from local_cluster import process_state, wait_until
 
 
 def test_a_program_stops_if_the_rest_of_its_read_fits_its_headroom(make_rig):
@@ -20,6 +20,29 @@ def test_a_program_stops_if_the_rest_of_its_read_fits_its_headroom(make_rig):
     assert holds_within(30, lambda: os.waitid(os.P_PID, job.pid, os.WSTOPPED | os.WNOHANG)), "it does not stop"
     os.kill(job.pid, signal.SIGCONT)
     wait_until(lambda: job.mib() < 16, what="it to give the overdraft back")
+
+
+READER = """
+import mmap, os, signal, threading
+memory, file = mmap.mmap(-1, 48 << 20, mmap.MAP_PRIVATE), os.memfd_create("data")
+for offset in range(0, len(memory), 4096):
+    os.pwrite(file, b"x", offset)
+reader = threading.Thread(target=os.preadv, args=(file, [memory], 0))
+reader.start()
+while not memory[0]:
+    pass
+os.kill(os.getpid(), signal.SIGSTOP)
+reader.join()
+assert set(memory[::4096]) == set(b"x")
+"""
+
+
+def test_a_program_stops_in_a_longer_read_too_and_so_do_farfences_threads(make_rig):
+    program = make_rig(link="1Gbit").start([sys.executable, "-c", READER], limit="4M")
+    assert holds_within(60, lambda: os.waitid(os.P_PID, program.pid, os.WSTOPPED | os.WNOHANG)), "it does not stop"
+    wait_until(lambda: {process_state(thread) for thread in os.listdir(f"/proc/{program.pid}/task")} == {"T"})
+    program.send_signal(signal.SIGCONT)
+    assert program.wait(60) == 0
 
 
 # Ends with 2 if the kernel has no Landlock rules for all threads.
