@@ -10,10 +10,16 @@
 
 After 20 ms an `mremap` *lends* the mutex between its steps. It lets in `mmap`, `munmap`, `mprotect`, `madvise` and `brk` of up to 256 MiB, if they touch none of its ranges and the process has mappings to spare. Each waits for one step of 128 pages, and makes about 70 more system calls to try those mappings.
 
-**Left.** Other calls still wait for the whole move: another `mremap`, and so `realloc` of a large block, `fork`, `mlock`, and the library's calls. All do if the destination is partly unmapped and partly in use, or while the pages are copied out to local memory. Two moves at once would need more holds than the channel has.
+**Second fix.** `mprotect`, `mlock` and `MADV_POPULATE_*` had the same fault: at 250 Mbit/s, calls on 48 MiB held another thread's `mmap` for 1.8 to 2.9 s. They now work in steps of 1 MiB, and lend the mutex too.
+An `mremap` or `mlock` of up to 4 MiB may borrow it. That needed a fifth hold, until a range that is held already took no second slot. A `fork` that finds the mutex lent gives `malloc`'s locks up while it waits.
+
+**Left.** A larger `mremap` or `mlock`, `fork`, and the library's calls still wait for the whole call. All do if a move's destination is partly unmapped and partly in use, or while its pages are copied out to local memory.
+Two long moves that both lend would need more holds than the channel has, and a daemon of 0.6.0 would not honour further ones.
 
 **Tests,** in `tests/faults/calls/test_stalls_in_long_calls.py`:
 
 - `test_other_threads_allocate_while_a_fork_moves_copies`
 - `test_other_threads_allocate_during_an_mremap`, beside `OneStep.OtherCallsGoOnBesideALongMremap`
-- `test_a_small_mremap_overtakes_a_large_one`, which is expected to fail
+- `test_a_small_mremap_overtakes_a_large_one`
+- `test_other_threads_allocate_while_a_call_sends_or_fetches_many_pages`
+- `test_a_middling_mremap_overtakes_a_large_one`, which is expected to fail

@@ -2,6 +2,7 @@
 
 #include "base/linux.h"
 #include "client/evictor/staying_pages.h"
+#include "client/memory/long_call.h"
 
 namespace farfence::client {
 namespace {
@@ -14,6 +15,14 @@ constexpr size_t kMostRegionsAsMappings = 8192;
 
 // Whether the daemon may fill such pages as writable ones.
 bool is_writable(Usage usage) { return (usage.protection & PROT_WRITE) != 0 || usage.unreachable_zeros; }
+
+// The start of the pages, up to one step's worth of dirty ones.
+PageRange first_step_of_flush(const channel::PageBits& dirty, PageRange pages) {
+  Page end = pages.first;
+  for (uint32_t count = 0; count < LongCall::kStepPages && end < pages.end(); ++count)
+    end = dirty.find(true, end + 1, pages.end());
+  return {pages.first, end - pages.first};
+}
 
 }  // namespace
 
@@ -72,7 +81,8 @@ MaybeFailure Arena::serve_faults() {
 
 farfence_error Arena::map(PageRange pages, int protection, Contents contents) {
   const Usage usage{Usage::Kind::far, static_cast<uint8_t>(protection), protection != PROT_NONE};
-  if ((protection & PROT_WRITE) != 0 && !kernel_would_open(pages)) return FARFENCE_ERROR_SYSTEM;
+  if (contents == Contents::zeros && (protection & PROT_WRITE) != 0 && !kernel_would_open(pages))
+    return FARFENCE_ERROR_SYSTEM;
   if (!prepare_to_take_back(pages, protection)) return FARFENCE_ERROR_SYSTEM;
   if (const farfence_error error = usage.backed ? commitment_.back(pages) : FARFENCE_OK) return error;
   lowest_ = std::min(lowest_, pages.first);
@@ -107,7 +117,7 @@ std::optional<PageRange> Arena::find_place(size_t bytes) {
   return std::nullopt;
 }
 
-// Whether RLIMIT_DATA lets the pages become writable. If they have contents to lose, free pages are tried.
+// If the pages have contents to lose, free pages are tried.
 bool Arena::kernel_would_open(PageRange pages) const {
   bool has_contents = false;
   uint32_t closed = 0;
@@ -286,8 +296,14 @@ PageRange Arena::next_used(PageRange pages) const {
 }
 
 bool Arena::write_back(PageRange pages) {
-  host_.call(channel::Call::flush, pages);
-  return host_.evictor.channel().mailbox.value == 0;
+  const channel::Channel& channel = host_.evictor.channel();
+  for (bool all_left = true;; LongCall::let_others_in()) {
+    const PageRange step = first_step_of_flush(channel.unprotected, pages);
+    host_.call(channel::Call::flush, step);
+    all_left &= channel.mailbox.value == 0;
+    pages = {step.end(), pages.count - step.count};
+    if (pages.count == 0) return all_left;
+  }
 }
 
 uint32_t Arena::move(PageRange from, Page to) {

@@ -73,6 +73,8 @@ class Arena {
   // the caller holds the pages and is to put contents there.
   enum class Contents : uint8_t { zeros, to_come };
   farfence_error map(PageRange pages, int protection, Contents contents = Contents::zeros);
+  // Whether RLIMIT_DATA lets the pages become writable. With contents to come, the caller of `map` asks it.
+  [[nodiscard]] bool kernel_would_open(PageRange pages) const;
   void unmap(PageRange pages);
   // Makes way for the caller to map something local over the pages, which it holds until it has.
   void cede(PageRange pages);
@@ -137,7 +139,6 @@ class Arena {
   void recount_locks() const;
   MaybeFailure take_new_place();
   MaybeFailure take_place_of(Past parents);
-  [[nodiscard]] bool kernel_would_open(PageRange pages) const;
   void poison(PageRange pages);
   void drop_inherited_poison(const Region& region) const;
   void replace(PageRange pages, Usage usage);

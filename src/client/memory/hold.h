@@ -9,7 +9,7 @@ namespace farfence::client {
 class Hold {
  public:
   Hold(Evictor& evictor, channel::Holds::Slots& slots, PageRange pages)
-      : evictor_(evictor), slot_(*std::ranges::find_if(slots, is_free)) {
+      : evictor_(evictor), slot_(slot_for(slots, pages)) {
     cover(pages);
   }
   Hold(const Hold&) = delete;
@@ -30,10 +30,20 @@ class Hold {
   void cover(PageRange pages) { slot_ = pages.count != 0 ? pages : PageRange{kArenaPages, 0}; }
 
  private:
-  // No call nests more holds than there are slots.
-  static bool is_free(const std::atomic<PageRange>& slot) { return slot.load().end() == 0; }
+  // Pages that the caller holds already take no further slot. So no call needs more than two of a kind, and
+  // one can go on beside a LongCall.
+  std::atomic<PageRange>& slot_for(channel::Holds::Slots& slots, PageRange pages) {
+    for (const PageRange held : slots) {
+      if (pages.count != 0 && held.first == pages.first && held.count == pages.count) return unshared_;
+    }
+    for (std::atomic<PageRange>& slot : slots) {
+      if (slot.load().end() == 0) return slot;
+    }
+    stop_program({"a memory call holds too many ranges"});
+  }
 
   Evictor& evictor_;
+  std::atomic<PageRange> unshared_;
   std::atomic<PageRange>& slot_;
 };
 

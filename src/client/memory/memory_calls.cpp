@@ -1,7 +1,7 @@
 #include "client/memory/memory_calls.h"
 
 #include "client/evictor/staying_pages.h"
-#include "client/memory/spare_mappings.h"
+#include "client/memory/long_call.h"
 
 namespace farfence::client {
 namespace {
@@ -20,9 +20,15 @@ uint32_t count_unlocked(const RegionMap& regions, PageRange pages) {
   return count;
 }
 
+// The first call meets any limit, and the last gives the kernel's own verdict on the whole.
 long lock_in_kernel(const Arena& arena, PageRange pages, int flags) {
-  const MappingChange change(pages);
-  return arena.on_pages(SYS_mlock2, pages, flags);
+  const auto lock = [&](PageRange some, int how = 0) {
+    const MappingChange change(some);
+    return arena.on_pages(SYS_mlock2, some, how);
+  };
+  if (flags == 0 && pages.count > LongCall::kStepPages && lock(pages, MLOCK_ONFAULT) == 0)
+    LongCall::in_steps(pages, lock);
+  return lock(pages, flags);
 }
 
 // For a call that makes pages dirty. A write that found no room inside the kernel would end the process.
@@ -223,7 +229,8 @@ long MemoryCalls::advise_far(const Region& region, int advice) {
       if (!take_room_to_populate(arena_, region)) return -ENOMEM;
       [[fallthrough]];
     case MADV_POPULATE_READ:
-      return arena_.on_pages(SYS_madvise, region.pages, advice);
+      return LongCall::in_steps(region.pages,
+                                [&](PageRange some) { return arena_.on_pages(SYS_madvise, some, advice); });
     case MADV_NORMAL:
     case MADV_RANDOM:
     case MADV_SEQUENTIAL:

@@ -35,12 +35,8 @@ bool copy_unless_zeros(uintptr_t from, uintptr_t to) {
 
 }  // namespace
 
-Mover::Mover(Arena& arena, PageRange source, const LongMove& whole)
-    : arena_(arena),
-      whole_(whole),
-      source_(source),
-      writes_(arena.hold_writes(source)),
-      vacated_(arena.hold_access({})) {}
+Mover::Mover(Arena& arena, PageRange source)
+    : arena_(arena), source_(source), writes_(arena.hold_writes(source)), vacated_(arena.hold_access({})) {}
 
 Mover::~Mover() { sys(SYS_madvise, buffer.data(), buffer.size(), MADV_DONTNEED); }
 
@@ -62,6 +58,7 @@ long Mover::take_to(PageRange vacant) {
 }
 
 long Mover::pass_on(PageRange to, int protection) {
+  if ((protection & PROT_WRITE) != 0 && !arena_.kernel_would_open(to)) return -ENOMEM;
   const Hold arriving = arena_.hold_access(to);
   if (!take_room(taken_, to.first) || arena_.map(to, protection, Arena::Contents::to_come) != FARFENCE_OK)
     return -ENOMEM;
@@ -135,7 +132,7 @@ long Mover::carry_first(PageRange run, Page to, Users users) {
   constexpr uint32_t kWorthMoving = 16;
   constexpr int kTries = 20;
   constexpr timespec kPause{.tv_sec = 0, .tv_nsec = 1'000'000};
-  whole_.let_others_in();
+  LongCall::let_others_in();
   run.count = std::min(run.count, first_page_of(extent_of(to) + 1) - to);
   if (arena_.is_resident({run.first, std::min(run.count, kWorthMoving)})) {
     if (const uint32_t moved = move(run, to, users)) return moved;

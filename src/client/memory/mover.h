@@ -4,7 +4,7 @@
 // A page arrives whole, or its readers wait. It leaves once no thread or device can write to it.
 #pragma once
 
-#include "client/memory/long_move.h"
+#include "client/memory/long_call.h"
 
 namespace farfence::client {
 
@@ -13,7 +13,7 @@ namespace farfence::client {
 class Mover {
  public:
   // From now on, other threads can only read what is left of the source. They wait for the rest.
-  Mover(Arena& arena, PageRange source, const LongMove& whole);
+  Mover(Arena& arena, PageRange source);
   ~Mover();
   Mover(const Mover&) = delete;
 
@@ -37,7 +37,6 @@ class Mover {
   void vacate_until(Page end, Users users);
 
   Arena& arena_;
-  const LongMove& whole_;
   const PageRange source_;
   Extent with_room_ = kArenaExtents;
   Hold writes_;

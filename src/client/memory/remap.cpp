@@ -145,8 +145,8 @@ long MemoryCalls::relocate(const Span& from, const Span& to, int flags, int prot
   const bool direct = !to.outside() && arena_.regions().all_free(to.inside);
   const auto stop = direct ? to.inside : find_free_beside(arena_.regions(), from.inside.count, to.inside);
   if (!stop || !make_movable(from.inside, protection)) return -ENOMEM;
-  const LongMove whole(arena_, {from.inside, to.inside, *stop});
-  Mover mover(arena_, from.inside, whole);
+  const LongCall whole(arena_, {from.inside, to.inside, *stop});
+  Mover mover(arena_, from.inside);
   if (const long result = mover.take_to(*stop); result < 0) return result;
   if (!direct) {
     const long result = to.outside() ? mover.pass_out(to.address, to.bytes, protection)

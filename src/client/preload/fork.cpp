@@ -79,6 +79,11 @@ void adopt_or_end(Attachment& attachment, Birth& birth, long parent) {
 
 // ---- The parent.
 
+long give_up() {
+  attempt = Attempt::gave_up;
+  return -EAGAIN;
+}
+
 bool has_ended(long child) {
   siginfo_t status{};
   return sys(SYS_waitid, P_PID, child, &status, WEXITED | WNOHANG | WNOWAIT | __WALL, nullptr) == -ECHILD ||
@@ -209,10 +214,7 @@ long clone_with_arena(Attachment& attachment, const Arguments& arguments) {
                                  Birth& birth) {
   const std::optional<uint64_t> ticket = freeze(attachment, arguments, begin);
   if (!ticket) return -ENOMEM;
-  if (*ticket == 0) {
-    attempt = Attempt::gave_up;
-    return -EAGAIN;
-  }
+  if (*ticket == 0) return give_up();
   birth.ticket = *ticket;
   const long parent = sys(SYS_getpid);
   const long child = clone_with_arena(attachment, arguments);
@@ -306,7 +308,8 @@ std::optional<long> handle_fork(Attachment& attachment, SystemCall& call) {
   const auto begin = may_give_up ? channel::Call::fork_try : channel::Call::fork_begin;
   const uintptr_t childs_stack = std::exchange(arguments[1], 0);
 
-  const std::lock_guard lock(attachment.host.mutex);
+  const auto lock = attachment.host.mutex.lock_or_borrow([&] { return may_give_up; });
+  if (attachment.host.mutex.is_lent()) return give_up();
   if (attachment.is_own_process()) attachment.host.mutex.stay_killable();  // clone waits for the daemon.
   const long child = current_attachment() != nullptr ? fork_with_snapshot(attachment, arguments, begin)
                                                      : own_system_call(SYS_clone, arguments);

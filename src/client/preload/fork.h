@@ -33,7 +33,7 @@ std::optional<Message> why_socket_is_hidden(const char* socket);
 
 // Calls libc's own fork. By the time of the system call, libc and the program's allocator
 // have taken every lock of malloc. So step 0 comes first, and again if that call finds that a donor has
-// failed.
+// failed, or that another thread has begun a long call.
 int fork_through_libc(Attachment& attachment, int (*libcs_fork)());
 
 // The program is about to install a seccomp filter with a listener.

@@ -2,7 +2,7 @@
 
 #include <mutex>
 
-#include "client/memory/long_move.h"
+#include "client/memory/long_call.h"
 #include "client/os/task_stat.h"
 
 namespace farfence::client {
@@ -102,7 +102,7 @@ long ProgramBreak::move(Attachment& attachment, uintptr_t address) {
   // Threads that move the break must take turns anyway.
   const uintptr_t present = bottom + offset_;
   const auto [low, high] = std::minmax({present, address != 0 ? address : present});
-  const auto lock = LongMove::lock_beside(arena, low, high - low);
+  const auto lock = LongCall::lock_beside(arena, low, high - low);
   if (address >= bottom && address <= arena.address_of(kArenaPages)) {
     const Page end = kFirstPage + pages_for(offset_);
     const Page new_end = kFirstPage + pages_for(address - bottom);
@@ -124,7 +124,7 @@ long grow_thread_heap(Attachment& attachment, uintptr_t address, size_t bytes) {
   const std::optional<PageRange> pages = arena.plain_pages(address, bytes);
   if (pages && arena.open_filled(*pages, (lead + 1) / 2)) return 0;
 
-  const auto lock = LongMove::lock_beside(arena, address, bytes + bytes_of(lead));
+  const auto lock = LongCall::lock_beside(arena, address, bytes + bytes_of(lead));
   const long result = attachment.calls.mprotect(address, bytes, kReadWrite);
   if (result == 0) fill_thread_heap_ahead(arena, end, lead);
   return result;

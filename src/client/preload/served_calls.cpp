@@ -9,7 +9,7 @@
 #include <mutex>
 
 #include "client/evictor/last_thread.h"
-#include "client/memory/long_move.h"
+#include "client/memory/long_call.h"
 #include "client/preload/diverted_calls.h"
 #include "client/preload/exec.h"
 #include "client/preload/fork.h"
@@ -54,6 +54,12 @@ bool has_foreign_pages(const Arena& arena, uintptr_t address, size_t bytes) {
          arena.regions().any_of(*pages, [](const Region& region) { return region.usage.is_foreign(); });
 }
 
+std::unique_lock<Mutex> lock_for_range(const Arena& arena, const SystemCall& call) {
+  if (call.number == SYS_mincore) return std::unique_lock(arena.mutex());  // It may write to a held page.
+  return may_wait_for_pages(call) ? LongCall::lock_to_fetch(arena, call.arguments[0], call.arguments[1])
+                                  : LongCall::lock_beside(arena, call.arguments[0], call.arguments[1]);
+}
+
 // These two leave the mutex alone for local memory, where a call may block for long on a file.
 
 long handle_mmap(Attachment& attachment, const SystemCall& call) {
@@ -65,7 +71,7 @@ long handle_mmap(Attachment& attachment, const SystemCall& call) {
       !attachment.calls.would_place_far(protection, flags)) {
     return SpareMappings::call_beside(attachment.host.mutex, SYS_mmap, call.arguments);
   }
-  const auto lock = (flags & MAP_LOCKED) == 0 ? LongMove::lock_beside(attachment.arena, address, bytes)
+  const auto lock = (flags & MAP_LOCKED) == 0 ? LongCall::lock_beside(attachment.arena, address, bytes)
                                               : std::unique_lock(attachment.host.mutex);
   if ((flags & MAP_LOCKED) != 0 || has_foreign_pages(attachment.arena, address, bytes))
     stay_killable(attachment);
@@ -81,10 +87,10 @@ long handle_range_call(Attachment& attachment, const SystemCall& call) {
   if (call.number == SYS_madvise && third == MADV_DONTNEED &&
       attachment.arena.is_plainly_empty(address, bytes))
     return 0;
-  const bool is_plain =
-      call.number == SYS_munmap || call.number == SYS_mprotect || call.number == SYS_madvise;
-  const auto lock = is_plain ? LongMove::lock_beside(attachment.arena, address, bytes)
-                             : std::unique_lock(attachment.host.mutex);
+  const Arena& arena = attachment.arena;
+  const auto lock = lock_for_range(arena, call);
+  const auto pages = arena.pages_at(page_start(address), bytes + (address % kPageBytes));
+  const LongCall whole(arena, {pages.value_or(PageRange{0, kArenaPages})});
   if (may_wait_for_pages(call)) stay_killable(attachment);
   MemoryCalls& calls = attachment.calls;
   const auto option = static_cast<int>(third);
@@ -171,10 +177,11 @@ std::optional<long> handle_call_on_memory(Attachment& attachment, const SystemCa
     case SYS_shmat:
       return SpareMappings::call_beside(attachment.host.mutex, SYS_shmat, arguments);
     case SYS_mremap: {
-      const std::lock_guard lock(attachment.host.mutex);
+      const auto [from, bytes, to_bytes, flags, to, sixth] = arguments;
+      const auto lock = LongCall::lock_to_fetch(attachment.arena, from, bytes,
+                                                (flags & MREMAP_FIXED) != 0 ? to : 0, to_bytes);
       stay_killable(attachment);
-      return attachment.calls.mremap(arguments[0], arguments[1], arguments[2], static_cast<int>(arguments[3]),
-                                     arguments[4]);
+      return attachment.calls.mremap(from, bytes, to_bytes, static_cast<int>(flags), to);
     }
     case SYS_munlockall: {
       const std::lock_guard lock(attachment.host.mutex);

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from actors import Actor, Service, assert_no_stall
+from actors import FLUSH, Actor, Service, assert_no_stall
 from fleets import await_memory, fullest, holds_within, loads, problems
 from runs import start_host
 
@@ -31,11 +31,25 @@ def test_other_threads_allocate_during_an_mremap(make_rig):
     assert_no_stall([job], 0, "an allocation")
 
 
-@pytest.mark.known_bug("long-calls-hold-up-other-threads", shows="a small mremap waited", depends_on_timing=True)
 def test_a_small_mremap_overtakes_a_large_one(make_rig):
     job = Actor(make_rig(link="250Mbit"), "job", "fill 32", "thread; repeat; borrow 1 1; sleep 10000", "move",
                 limit="4M")
     assert_no_stall([job], 0, "a small mremap")
+
+
+@pytest.mark.known_bug("long-calls-hold-up-other-threads", shows="an mremap waited", depends_on_timing=True)
+def test_a_middling_mremap_overtakes_a_large_one(make_rig):
+    job = Actor(make_rig(link="250Mbit"), "job", "fill 32", "thread; repeat; borrow 8 1; sleep 10000", "move",
+                limit="4M")
+    assert_no_stall([job], 0, "an mremap")
+
+
+@pytest.mark.parametrize("before, call", [("write", "protect 1"), (f"write; {FLUSH}", "lock")],
+                         ids=["mprotect", "mlock"])
+def test_other_threads_allocate_while_a_call_sends_or_fetches_many_pages(make_rig, before, call):
+    rig = make_rig(link="250Mbit", cache="128M")
+    job = Actor(rig, "job", "map 48", before, ALLOCATE, call, "read", limit="64M", headroom="64M")
+    assert_no_stall([job], 0, "an allocation")
 
 
 def test_a_resumed_fork_leaves_the_room_for_repair(make_rig):
