@@ -92,6 +92,10 @@ enum class Call : uint32_t {
   fork_tidy,        // Does nothing. Only release 0.6.0 asks for it.
   no_addresses,  // The arena has no place for so many bytes. It is refused, so that it is told and counted.
   lacks_room,    // The answer's value is 1 if the first page's extent has none, and so holds only zeros.
+  // As fork_begin, for a fork that holds writes and so cannot wait for repair. One clone of each extent will
+  // do.
+  fork_resume,
+  await_copies,  // By such a fork's child, before it runs. It is refused if the copies cannot be made up.
 };
 
 enum class Refusal : uint32_t {

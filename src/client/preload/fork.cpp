@@ -26,6 +26,7 @@ struct Birth {
 
   Word state = under_way;
   uint64_t ticket = 0;
+  bool may_lack_copies = false;
   Message trouble;  // The child's latest.
 };
 
@@ -58,6 +59,11 @@ void await_snapshot(Birth& birth, long parent) {
   }
 }
 
+[[noreturn]] void end_child() {
+  sys(SYS_kill, sys(SYS_getpid), SIGKILL);
+  __builtin_trap();  // The first process of a PID namespace is spared its own signals.
+}
+
 void adopt_or_end(Attachment& attachment, Birth& birth, long parent) {
   Invitation& invitation = attachment.invitation;
   invitation.hello.purpose = channel::Purpose::adopt;
@@ -68,12 +74,15 @@ void adopt_or_end(Attachment& attachment, Birth& birth, long parent) {
     if (!failure) break;
     birth.trouble = failure->reason;
     await_snapshot(birth, parent);
-    if (birth.state != Birth::hopeless) continue;
-    sys(SYS_kill, sys(SYS_getpid), SIGKILL);
-    __builtin_trap();  // The first process of a PID namespace is spared its own signals.
+    if (birth.state == Birth::hopeless) end_child();
   }
   publish(birth.state, Birth::adopted);
   attachment.host.call(channel::Call::fork_end);  // The answer comes once its pages have been entered.
+  if (birth.may_lack_copies && attachment.host.call(channel::Call::await_copies) != FARFENCE_OK) {
+    complain(
+        {"a child of fork is killed: a donor failed during the fork, and its copies cannot be replaced"});
+    end_child();
+  }
   attachment.arena.settle_in_child();
 }
 
@@ -111,16 +120,28 @@ bool await_attempt(HostLink& host, long child, const Birth& birth) {
   return birth.state == Birth::needs_snapshot;
 }
 
+// Other threads' writes wait meanwhile, so a long repair is left to the child. A daemon of 0.6.0 cannot do
+// that.
+farfence_error ask_for_later_snapshot(HostLink& host, Birth& birth) {
+  const channel::Mailbox& mailbox = host.evictor.channel().mailbox;
+  farfence_error error = host.call(channel::Call::fork_try);
+  birth.may_lack_copies = false;
+  if (error != FARFENCE_OK || mailbox.value != 0) return error;
+  error = host.call(channel::Call::fork_resume);
+  birth.may_lack_copies = error == FARFENCE_OK;
+  return mailbox.refusal == channel::Refusal::unknown ? host.call(channel::Call::fork_begin) : error;
+}
+
 void await_adoption(HostLink& host, long child, Birth& birth) {
   const channel::Channel& channel = host.evictor.channel();
   uint64_t daemon = channel.daemon_incarnation;
   int attempts = 1;
   const auto renew_snapshot = [&] {
     constexpr int kMostWaitsForRoom = 100;  // The last snapshot's is about to be freed.
-    farfence_error error = host.call(channel::Call::fork_begin);
+    farfence_error error = ask_for_later_snapshot(host, birth);
     for (int waits = 0; error == FARFENCE_ERROR_CAPACITY && waits < kMostWaitsForRoom; ++waits) {
       sys(SYS_nanosleep, &kPatience, nullptr);
-      error = host.call(channel::Call::fork_begin);
+      error = ask_for_later_snapshot(host, birth);
     }
     const uint64_t present = channel.daemon_incarnation;
     attempts = std::exchange(daemon, present) == present ? attempts + 1 : 1;

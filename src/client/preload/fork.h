@@ -13,7 +13,8 @@
 // the parent's becomes dirty, and no dirty one leaves. So the child has all the dirty pages as they were at
 // the fork, and the others have not changed since. The parent asks for another snapshot, and the child takes
 // the others from that: see inheritance.h. All this happens inside the system call as libc sees it, so the
-// child has run none of the program's code.
+// child has run none of the program's code. If a donor has failed too, that snapshot takes the copies that
+// are up, and the child alone waits for the repair.
 //
 // If the program supervises its own system calls, step 3 may wait for a thread that writes. So writes pass
 // the hold while the daemon has the first snapshot, and knows that the kernel has yet to fork.

@@ -66,7 +66,6 @@ def test_a_resumed_fork_leaves_the_room_for_repair(make_rig):
     assert holds_within(10, lambda: sum(loads(rig).values()) <= 2 * 128), loads(rig)
 
 
-@pytest.mark.known_bug("resumed-fork-holds-writes", shows="a write waited", depends_on_timing=True)
 def test_other_threads_write_while_a_resumed_fork_waits_for_a_repair(make_rig):
     rig = make_rig(donors=4, link="200Mbit")
     service = Actor(rig, "service", "fill 64", "read", "thread; repeat; write-any; sleep 10000", limit="4M")

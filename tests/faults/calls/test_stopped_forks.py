@@ -10,6 +10,8 @@ import pytest
 
 import store
 from calls.test_forks import next_step, start_parent
+from fleets import fullest
+from local_cluster import process_state, wait_until
 
 PTRACE_DETACH, PTRACE_SYSCALL, PTRACE_GETEVENTMSG, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 24, 0x4201, 0x4206, 0x4207
 TRACESYSGOOD, TRACEFORK = 1, 2
@@ -83,3 +85,24 @@ def test_a_drain_ends(make_rig):
         rig.wait_for(lambda status: rig.entry(status, "donor0").get("committed_bytes") == 0)
     assert parent.stdout.readline() == "forked\n"
     assert next_step(parent) == "right"
+
+
+@pytest.mark.parametrize("donors, mib, outcome", [(4, 256, "right"), (2, 32, "wrong")], ids=["repair", "no repair"])
+def test_only_the_child_waits_for_the_repair_if_a_donor_dies_with_the_host_daemon(make_rig, donors, mib, outcome):
+    """Other threads' writes wait as long as the parent does. The child must not run on one copy."""
+    rig = make_rig(donors=donors)
+    parent = start_parent(rig, mib)
+    donor = fullest(rig)
+    with stopped_in_fork(rig, parent, "child"):
+        rig.cut(rig.donors, rig.donors)
+        rig.kill("host0", donor)
+        rig.start_node("host0")
+    assert parent.stdout.readline() == "forked\n"
+    child = int(Path(f"/proc/{parent.pid}/task/{parent.pid}/children").read_text())
+    if outcome == "right":
+        assert process_state(child) and "pipe_read" not in Path(f"/proc/{child}/wchan").read_text()
+    else:
+        wait_until(lambda: not process_state(child), 60)
+        rig.start_node(donor)
+    rig.heal()
+    assert next_step(parent) == outcome

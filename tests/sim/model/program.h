@@ -97,7 +97,7 @@ class Program {
   void freeze(PageRange pages);
   void begin_fork(Instant stop_until = {});
   void fork();
-  void renew_snapshot();
+  void renew_snapshot(channel::Call kind);
   void end_fork(std::function<void(channel::Refusal)> done = {});
   void wake_held_threads();
   void set_on_touch(Extent extent, bool on_touch);

@@ -65,7 +65,7 @@ Instant Program::take_answer() {
     fork();
   } else if (awaits_child_ && !process_.unreported_child && !process_.early_child_knocks) {
     awaits_child_ = process_.memory.forking = false;
-    process_.early_child ? renew_snapshot() : end_fork();
+    process_.early_child ? renew_snapshot(Kind::fork_try) : end_fork();
   }
   return fork_at_;
 }
@@ -223,14 +223,15 @@ void Program::begin_fork(Instant stop_until) {
   });
 }
 
-void Program::renew_snapshot() {
+void Program::renew_snapshot(Kind kind) {
   fork_was_resumed_ = true;
-  ask(Kind::fork_begin, {}, [this](Refusal refusal) {
+  ask(kind, {}, [this](Refusal refusal) {
     if (refusal != Refusal::none) {
       stage_.note(process_.name, "loses a child that cannot be served");
       process_.early_child.reset();
       return end_fork();
     }
+    if (process_.channel().mailbox.value == 0) return renew_snapshot(Kind::fork_resume);
     awaits_child_ = process_.early_child_knocks = true;
     process_.bells.on_fault();
   });

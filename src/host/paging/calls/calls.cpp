@@ -16,12 +16,14 @@ namespace {
 constexpr Duration kRest = 50us;
 // A new daemon's audits of a small process take less.
 constexpr Duration kPatienceOfTry = 50ms;
+// A resumed fork that gives up must go on with fewer copies, so a new daemon gets time to hear the donors.
+constexpr Duration kPatienceOfResumedTry = 150ms;
 // After that, a signal handler has jumped out of the fork.
 constexpr Duration kLongestBetweenLooks = 5s;
 
 bool takes_room(Kind kind) {
   return kind == Kind::commit || kind == Kind::fork_look || kind == Kind::fork_look_again ||
-         kind == Kind::fork_begin || kind == Kind::fork_try;
+         kind == Kind::fork_begin || kind == Kind::fork_try || kind == Kind::fork_resume;
 }
 
 Extent extent_after(PageRange pages) { return extent_of(pages.end() + kExtentPages - 1); }
@@ -55,7 +57,7 @@ void Calls::accept() {
 Instant Calls::step(Outgoing& outgoing, Instant now) {
   if (now - looked_at_ > kLongestBetweenLooks) {
     fork_waits_since_ = kNever;
-    if (!snapshot_) repair_wait_.reset();
+    if (!snapshot_ && !(call_ && call_->begun)) repair_wait_.reset();
   }
   if (lost_snapshot_ && !call_) {
     give_up_snapshot_at_ = std::min(give_up_snapshot_at_, now + kLongestBetweenLooks);
@@ -130,12 +132,16 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
       return look_before_fork(call, now);
     case Kind::fork_begin:
     case Kind::fork_try:
+    case Kind::fork_resume:
       return begin_fork(call, outgoing, now);
+    case Kind::await_copies:
+      return await_copies(call, now);
     case Kind::fork_confirm:
       if (context_.fork == ForkStage::frozen) call.value = snapshot_->ticket();
       return Refusal::none;
     case Kind::fork_end:
       context_.sole_copy_under_fork = false;
+      fork_waits_since_ = kNever;
       lost_snapshot_.reset();
       if (context_.fork == ForkStage::handed_over) ration_copies(context_);
       snapshot_.reset();
@@ -340,6 +346,15 @@ Refusal Calls::look_before_fork(Call& call, Instant now) {
   return verdict.value_or(Refusal::none);
 }
 
+Calls::Verdict Calls::await_copies(Call& call, Instant now) {
+  if (!std::exchange(call.begun, true)) {
+    call.lost_before = context_.table.lost();
+    snapshot_.reset();
+    repair_wait_.emplace(context_.replicas, context_.fleet, repair_, charge_.claim(), now);
+  }
+  return context_.table.lost() > call.lost_before ? Refusal::replicas : repair_wait_->step(now);
+}
+
 // A daemon that is stopping leaves the call to the next.
 Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
   if (context_.surroundings.is_stopping()) {
@@ -378,6 +393,8 @@ Calls::Verdict Calls::try_fork(Call& call, Outgoing& outgoing, Instant now) {
     if (context_.channel.holds.forking || !repair_wait_)
       repair_wait_.emplace(context_.replicas, context_.fleet, repair_, claim, now);
     repair_wait_->renew_hope(now);
+    if (call.kind == Kind::fork_resume && context_.channel.holds.forking)
+      repair_wait_->leave_repair_to_child();
     snapshot_.emplace(context_, loader_, outbox_, eviction_, *repair_wait_, std::move(*child), now);
   }
   call.value = snapshot_->ticket();
@@ -388,7 +405,8 @@ Calls::Verdict Calls::try_fork(Call& call, Outgoing& outgoing, Instant now) {
   }
   if (verdict == Refusal::host) call.cause = Charge::kNoRoomForState;
   call.awaits_repair_since = snapshot_->awaits_repair() ? std::min(call.awaits_repair_since, now) : kNever;
-  if (!verdict && call.kind == Kind::fork_try && call.awaits_repair_since < now - kPatienceOfTry) {
+  const Duration patience = context_.channel.holds.forking ? kPatienceOfResumedTry : kPatienceOfTry;
+  if (!verdict && call.kind == Kind::fork_try && call.awaits_repair_since < now - patience) {
     // The fork looks again next, and its wait goes on.
     looked_at_ = now;
     fork_waits_since_ = std::min(fork_waits_since_, now);

@@ -42,6 +42,7 @@ class Calls {
     size_t backed = 0;
     std::optional<channel::Refusal> refusal;
     uint64_t value = 0;  // Of the answer.
+    uint64_t lost_before = 0;
     bool begun = false;
     bool deserves_retry = false;
     std::optional<Instant> refused_at;
@@ -60,6 +61,7 @@ class Calls {
   Verdict flush(Call& call);
   Verdict take_in(PageRange pages);
   channel::Refusal look_before_fork(Call& call, Instant now);
+  Verdict await_copies(Call& call, Instant now);
   Verdict begin_fork(Call& call, Outgoing& outgoing, Instant now);
   Verdict try_fork(Call& call, Outgoing& outgoing, Instant now);
   [[nodiscard]] PageRange next_slice(const Call& call) const;

@@ -22,6 +22,16 @@ std::optional<Refusal> RepairWait::step(Instant now) {
   return is_in_vain && do_without_thirds(now) ? std::nullopt : verdict;
 }
 
+bool RepairWait::has_enough(const ExtentMap& map, Extent extent) const {
+  if (needs_thirds_ ? map.whole(extent) : map.safe(extent)) return true;
+  if (!one_will_do_) return false;
+  const auto any_up_is = [&](bool Copy::* state) {
+    return std::ranges::any_of(
+        map.copies(extent), [&](const Copy& copy) { return copy.*state && map.view()[copy.donor()].up(); });
+  };
+  return any_up_is(&Copy::complete) && !any_up_is(&Copy::doubted);  // An audit is worth its wait.
+}
+
 bool RepairWait::do_without_thirds(Instant now) {
   if (!needs_thirds_ || room_) return false;
   claim_.resize(map_.count_committed());
@@ -49,7 +59,8 @@ std::optional<Refusal> RepairWait::await_copies_and_room(Instant now) {
 }
 
 void RepairWait::avoid_crowded_donors(Instant now) {
-  if (!has_made_room_ && CloneRoom::is_crowded(map_, fleet_)) make_room(CloneRoom::Margin::none, now);
+  if (!has_made_room_ && !one_will_do_ && CloneRoom::is_crowded(map_, fleet_))
+    make_room(CloneRoom::Margin::none, now);
 }
 
 // Other processes may take the room that is made, but not for ever.

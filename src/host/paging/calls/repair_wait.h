@@ -12,8 +12,8 @@
 
 namespace farfence::host {
 
-// A fork's wait until every extent has two complete copies. It cannot be done without: a child that got
-// only the copies that are up would not survive the loss of one donor while another is merely away.
+// A fork's wait until every extent has two complete copies. A child that got only the copies that are up
+// would not survive the loss of one donor while another is merely away, so it must then wait in its turn.
 // It also makes room for the clones. It lasts from call to call, so the process need hold no lock meanwhile.
 // Within its run's reserved room, a fork does without third copies if it must, as an allocation does.
 class RepairWait {
@@ -23,12 +23,12 @@ class RepairWait {
   // Call again within a few milliseconds, until it gives the verdict.
   std::optional<channel::Refusal> step(Instant now);
   // Of copies, in the parent's map or the child's.
-  [[nodiscard]] bool has_enough(const ExtentMap& map, Extent extent) const {
-    return needs_thirds_ ? map.whole(extent) : map.safe(extent);
-  }
+  [[nodiscard]] bool has_enough(const ExtentMap& map, Extent extent) const;
   [[nodiscard]] bool has_enough(const ExtentTotals& totals) const {
+    if (one_will_do_) return totals.sourceless == 0;
     return totals.single_copy == 0 && (totals.missing_third == 0 || !needs_thirds_);
   }
+  void leave_repair_to_child() { one_will_do_ = true; }
   void renew_hope(Instant now) { hopeful_at_ = now; }
   // For the rest of the fork to carry on with, so that its waits have one bound.
   Standstill& standstill() { return standstill_; }
@@ -63,6 +63,7 @@ class RepairWait {
   RoomClaim claim_;
   std::optional<CloneRoom> room_;  // Being made.
   bool needs_thirds_ = map_.wanted() > kLeastCopies;
+  bool one_will_do_ = false;
   bool has_made_room_ = false;
   unsigned refusals_ = 0;
 };
