@@ -45,6 +45,8 @@ class Catalog {
   [[nodiscard]] const std::map<CallerId, Owner>& owners() const { return owners_; }
   [[nodiscard]] const Owner* find(const CallerId& id) const;
   [[nodiscard]] const Copy* find(const CopyKey& key) const;
+  // The first copy after `key`, going round.
+  [[nodiscard]] std::optional<CopyKey> next_after(const CopyKey& key) const;
   [[nodiscard]] uint32_t copy_count() const { return free_copy_slots_.used(); }
   // One slot for each copy, but only one for all of a body's read-only copies.
   [[nodiscard]] uint32_t room_taken() const { return room_taken_; }
@@ -76,8 +78,6 @@ class Catalog {
   void load_owners();
   void load_copies(BodyPool& pool);
   Copy& enter(Owner& owner, wire::CopyId id, Copy copy);
-  // The first copy after `key`, going round.
-  [[nodiscard]] std::optional<CopyKey> next_after(const CopyKey& key) const;
   void drop_copies_beyond_room();
   void add_records(uint32_t end);
   void attach(Copy& copy, std::shared_ptr<Body> body, bool read_only);

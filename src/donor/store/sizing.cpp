@@ -1,4 +1,5 @@
 // A store takes memory until it has its size. It gives some back only when its size is lowered.
+#include <deque>
 #include <ranges>
 
 #include "base/units.h"
@@ -63,18 +64,26 @@ bool Store::shrink() {
     return true;
   }
 
-  const std::shared_lock lock(catalog_mutex_);
-  for (const auto& [id, owner] : catalog_.owners()) {
-    for (const auto& [copy_id, copy] : owner.copies) {
-      if (copy.slot >= end * layout::kSlotRecords || (copy.body && copy.body->slot() >= end))
-        to_move_.push_back({id, copy_id});
-    }
-  }
-  std::ranges::stable_sort(to_move_, {}, [&](const CopyKey& key) {
-    const auto& body = catalog_.find(key)->body;
-    return body ? body->slot() : 0;
-  });
+  to_move_ = copies_beyond(end);
   return false;
+}
+
+// In the order of their bodies. Grants and first writes wait for the catalog, so it is locked for one copy at
+// a time.
+std::vector<CopyKey> Store::copies_beyond(uint32_t end) const {
+  std::deque<std::pair<uint32_t, CopyKey>> found;
+  for (CopyKey key;;) {
+    const std::shared_lock lock(catalog_mutex_);
+    const std::optional<CopyKey> next = catalog_.next_after(key);
+    if (!next || *next <= key) break;
+    key = *next;
+    const Catalog::Copy& copy = *catalog_.find(key);
+    const uint32_t body = copy.body ? copy.body->slot() : 0;
+    if (copy.slot >= end * layout::kSlotRecords || body >= end) found.emplace_back(body, key);
+  }
+  std::ranges::sort(found);
+  const auto keys = found | std::views::values;
+  return {keys.begin(), keys.end()};
 }
 
 // Clones part as they move, unless they are read-only.

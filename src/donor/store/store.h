@@ -159,6 +159,7 @@ class Store {
   void write_in_headers(uint64_t layout::Header::* word, uint64_t value);
   bool grow();
   bool shrink();
+  [[nodiscard]] std::vector<CopyKey> copies_beyond(uint32_t end) const;
   void move_body_down(const CopyKey& key, uint32_t end);
 
   Medium& medium_;

@@ -103,6 +103,52 @@ TEST(Store, ASecondResizeDoesNotShrinkItBelowWhatIsGranted) {
   EXPECT_EQ(std::tuple(rig.store->size_extents(), rig.store->extents_with_memory()), std::tuple(1, 4));
 }
 
+// Of the processor time that a shrinking store takes to find the copies at its end, the largest part for
+// which one free has waited. Time for which either thread lacks a core between frees does not count.
+double longest_wait_beside_shrinking() {
+  constexpr uint32_t kCopies = 4096;
+  MemoryMedium medium(kCopies);
+  medium.grow_to(layout::bytes_for(kCapacity));
+  const Rig rig(medium);
+  EXPECT_TRUE(rig.store->resize(kCopies));
+  rig.settle();
+  for (CopyId copy = 1; copy <= kCopies; ++copy) {
+    rig.grant(copy);
+    rig.write(copy, 0, 1);
+  }
+  for (CopyId copy = 1; copy <= kCopies / 2; ++copy) rig.store->free({kHost, copy});
+  EXPECT_TRUE(rig.store->resize(kCopies / 2));
+
+  clockid_t clock{};
+  pthread_getcpuclockid(pthread_self(), &clock);
+  const auto worked = [&] {
+    timespec time{};
+    clock_gettime(clock, &time);
+    return time.tv_sec * 1s + time.tv_nsec * 1ns;
+  };
+  std::atomic<Duration> longest{-1ns};
+  std::jthread host([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      const Duration before = worked();
+      rig.store->free({kHost, 1});
+      longest = std::max(longest.load(), worked() - before);
+      std::this_thread::sleep_for(50us);
+    }
+  });
+  while (longest.load() < 0ns) std::this_thread::sleep_for(1ms);
+  const Duration before = worked();
+  while (rig.store->tend_memory()) continue;
+  const Duration whole = worked() - before;
+  host = {};
+  return to_seconds(longest) / to_seconds(whole);
+}
+
+TEST(Store, RequestsDoNotWaitWhileAShrinkingStoreLooksThroughItsCopies) {
+  double least = 1;  // A free may lose its core too.
+  for (int tries = 0; tries < 8; ++tries) least = std::min(least, longest_wait_beside_shrinking());
+  EXPECT_LT(least, 0.5);
+}
+
 TEST(Store, ACloneIsGrantedWhileItsOriginalIsBeingCopied) {
   Interrupted medium(kCapacity);
   const Rig rig(medium);
