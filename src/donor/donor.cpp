@@ -104,6 +104,24 @@ bool Donor::handle(const net::Request& request, Traffic traffic, Instant now, Re
   return exchange.wants_tick;
 }
 
+void Donor::put_off(const net::Request& write, Instant now, Responder& responder) const {
+  wire::Reader reader(write.message);
+  const wire::Header& header = *reader.take<wire::Header>();
+  Exchange exchange{write,
+                    header,
+                    reader,
+                    Traffic::bulk,
+                    now,
+                    responder,
+                    store_.generation(write.caller),
+                    inbound_.share(Flow::paging)};
+  const auto asked = exchange.take_counted<PageItem>(wire::kMaxPagesPerMessage);
+  if (!asked) return;
+  PageItems items(asked->begin(), asked->end());
+  for (PageItem& item : items) item.status = Status::working;
+  exchange.send(exchange.begin_reply(items.size()).put_all<PageItem>(items));
+}
+
 Status Donor::serve(Exchange& exchange) {
   const auto if_joined = [&](Status (Donor::*serve_kind)(Exchange&)) {
     const bool joined = store_.joined(exchange.request.caller, exchange.header.stamp);

@@ -59,6 +59,8 @@ class Donor {
 
   // For any number of threads. Answers every request that has a header. True if `tick` should run soon.
   bool handle(const net::Request& request, Traffic traffic, Instant now, Responder& responder);
+  // Says of a write that it has arrived, and is not being served yet. Its host would take it for lost.
+  void put_off(const net::Request& write, Instant now, Responder& responder) const;
   // Whether bulk requests wait to be read. Hosts hear it with the next heartbeat.
   void set_busy(bool busy) { busy_ = busy; }
   // After the last heartbeat has been answered. Hosts then go around this donor without waiting for it.

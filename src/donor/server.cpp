@@ -113,8 +113,11 @@ void Server::serve_bulk(size_t index) {
       busy_since = std::min(busy_since, now);
       if (now - busy_since > kBacklog && index + 1 < bulk_limit_) summon(index + 1);
       if (polls_ && index == 0 && holds_up_scan(request->message)) spinner.spin_for(kSpinForScan, now);
-      if (!streams.add(*request, now) && !copier_.defer(*request))
+      if (copier_.defer(*request)) {
+        donor_.put_off(*request, now, *port);
+      } else if (!streams.add(*request, now)) {
         dispatch(*port, *request, Traffic::bulk, now);
+      }
       continue;
     }
     busy_since = kNever;

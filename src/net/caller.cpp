@@ -207,8 +207,9 @@ class UdpCallerPort final : public CallerPort, Gate {
     while (const std::optional<Delivery> got = next_delivery()) {
       if (traffic_of(got->lane) == Traffic::control) return Reply{got->from, got->message};
       const Duration transit(static_cast<int32_t>(stamp_of(got->arrived) - got->stamp_ns));
-      if (traffic_of(got->lane) == Traffic::bulk) measure(*got, transit);
-      if (got->purpose != Purpose::ping_echo) return Reply{got->from, got->message, got->arrived, transit};
+      const Duration queued = traffic_of(got->lane) == Traffic::bulk ? measure(*got, transit) : Duration{};
+      if (got->purpose != Purpose::ping_echo)
+        return Reply{got->from, got->message, got->arrived, transit, queued};
     }
     if (chase_at_ != kNever && clock_now() >= chase_at_) chase_silent_listeners();
     return std::nullopt;
@@ -318,15 +319,20 @@ class UdpCallerPort final : public CallerPort, Gate {
     request.echo = caller_.gauge().on_request_sent(route.session->transits, bytes, now);
   }
 
-  void measure(const Delivery& reply, Duration transit) {
+  // Returns the time that it spent in queues.
+  Duration measure(const Delivery& reply, Duration transit) {
     const auto found = seat_.by_session.find(reply.session);
-    if (found == seat_.by_session.end() || transit < Duration::zero()) return;
-    if (reply.purpose == Purpose::ping_echo)
-      return caller_.gauge().marks().on_echo(wire::resized<MarkFinder::Ping>(reply.message), transit);
+    if (found == seat_.by_session.end() || transit < Duration::zero()) return {};
+    if (reply.purpose == Purpose::ping_echo) {
+      caller_.gauge().marks().on_echo(wire::resized<MarkFinder::Ping>(reply.message), transit);
+      return {};
+    }
     CallerSession& session = *found->second->session;
-    caller_.gauge().on_reply_received(session.transits, reply.session, transit,
-                                      wire_bytes(reply.message.size(), session.path.usable_bytes()),
-                                      reply.arrived, reply.echo);
+    const Duration queue = caller_.gauge().on_reply_received(
+        session.transits, reply.session, transit,
+        wire_bytes(reply.message.size(), session.path.usable_bytes()), reply.arrived, reply.echo);
+    session.probes.on_queue(queue);
+    return queue;
   }
 
   void probe_path(Route& route) {

@@ -32,6 +32,7 @@ struct Reply {
   Bytes message;                   // Aligned to 8 bytes. Valid until the next receive.
   std::optional<Instant> arrived;  // By the kernel's clock, unless it is control traffic.
   Duration transit{};              // Likewise: how long it and its request were on their way.
+  Duration queued{};               // Bulk only: the part of that which the path's queues took.
 };
 
 // For one thread at a time. No call blocks. Any call may replace what is behind `fd`; see flows.h.

@@ -58,12 +58,14 @@ QueueEcho LinkGauge::on_request_sent(Transits& path, size_t bytes, Instant now) 
       .lost = lost};
 }
 
-void LinkGauge::on_reply_received(Transits& path, uint64_t peer, Duration transit, size_t bytes, Instant now,
-                                  QueueEcho echo) {
+Duration LinkGauge::on_reply_received(Transits& path, uint64_t peer, Duration transit, size_t bytes,
+                                      Instant now, QueueEcho echo) {
   link_.count(bytes, 0);
   const std::lock_guard lock(mutex_);
   link_.count_lost(peer, path.losses.take_for_own_gauge() + echo.lost);
-  observe(peer, path.add(transit, now), now);
+  const Duration queue = path.add(transit, now);
+  observe(peer, queue, now);
+  return queue;
 }
 
 void LinkGauge::on_request_received(PathRate& path, uint64_t peer, QueueEcho echo, size_t bytes,

@@ -77,8 +77,9 @@ class LinkGauge {
   MarkFinder& marks() { return marks_; }
 
   QueueEcho on_request_sent(Transits& path, size_t bytes, Instant now);
-  void on_reply_received(Transits& path, uint64_t peer, Duration transit, size_t bytes, Instant now,
-                         QueueEcho echo = {});
+  // Returns the queue.
+  Duration on_reply_received(Transits& path, uint64_t peer, Duration transit, size_t bytes, Instant now,
+                             QueueEcho echo = {});
 
   void on_request_received(PathRate& path, uint64_t peer, QueueEcho echo, size_t bytes, Instant now);
   QueueEcho on_reply_sent(PathRate& path, size_t bytes);

@@ -37,12 +37,17 @@ class PathProbes {
   // Whether to send one now. An echo is good until the next is due, so losses narrow no path before that.
   bool take_turn(Instant now) {
     if (now < due_.load()) return false;
-    if (heard_.exchange(false)) failures_ = std::min(failures_ + 1, kFailuresForProof);
+    const bool was_crowded = crowded_.exchange(false);
+    if (heard_.exchange(false) && !was_crowded) failures_ = std::min(failures_ + 1, kFailuresForProof);
     sent_at_ = now;
     due_ = now + kGap * (1 << failures_);
     return true;
   }
   void on_narrow_reply() { heard_.store(true, std::memory_order_relaxed); }
+  // A full queue drops large datagrams first, so a probe that is lost beside a long one proves nothing.
+  void on_queue(Duration queue) {
+    if (queue >= kLongQueue) crowded_.store(true, std::memory_order_relaxed);
+  }
   // A queue makes replies seem missed, and small datagrams would lengthen it. So the longer the echo took,
   // the longer it is good.
   void on_echo(Instant now) {
@@ -56,12 +61,14 @@ class PathProbes {
  private:
   static constexpr Duration kGap = 100ms;
   static constexpr Duration kLongestTrust = 500ms;
+  static constexpr Duration kLongQueue = 5ms;
   static constexpr int kFailuresForProof = 4;
 
   std::atomic<Instant> sent_at_{};
   std::atomic<Instant> due_{};
   std::atomic<int> failures_ = 0;
   std::atomic<bool> heard_ = false;
+  std::atomic<bool> crowded_ = false;  // Since the last probe.
 };
 
 // Notices that one port's requests to one listener go unanswered. It relies on their being sent again, and

@@ -79,5 +79,17 @@ TEST(PathProbes, APathWithALongQueueIsNarrowOnlyForAPartOfTheTime) {
   EXPECT_LT(narrow, 2s);
 }
 
+TEST(PathProbes, ThoseThatAFullQueueDropsDoNotCondemnThePath) {
+  for (const Duration queue : {0ms, 50ms}) {
+    PathProbes probes;
+    for (Instant now{1h}; now < Instant{1h + 10s}; now += 10ms) {
+      probes.take_turn(now);
+      probes.on_narrow_reply();
+      probes.on_queue(queue);
+    }
+    EXPECT_EQ(probes.keep_failing(), queue == 0ms);
+  }
+}
+
 }  // namespace
 }  // namespace farfence::net

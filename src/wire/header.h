@@ -30,7 +30,7 @@ enum class Status : uint8_t {
   no_such_copy,   // Also for another host's copy.
   no_such_page,   // read: the copy has no intact page of that version or later.
   bad_checksum,   // write
-  working,        // sync: under way or put off. Ask again, with the same id.
+  working,        // sync, or a page of a write: under way or put off. Ask again, with the same id.
   other_home,     // heartbeat: a daemon of this boot may still run at another address.
   drain_unheard,  // grant: put off until the host has heard of every drain that the donor knows of.
   unknown_kind,   // The request is of a later release. Any status of a later release is a plain refusal.

@@ -124,7 +124,8 @@ class PoolThreads::Thread final : public Worker {
   std::optional<Bytes> receive() override {
     while (const std::optional<net::Reply> reply = port_ ? port_->receive() : std::nullopt) {
       const Instant now = clock_now();
-      reply_times_ = {.on_link = reply->transit, .unread = now - reply->arrived.value_or(now)};
+      reply_times_ = {
+          .on_link = reply->transit, .queued = reply->queued, .unread = now - reply->arrived.value_or(now)};
       if (const auto joined = joiner_.add(reply->message, now)) return joined;
     }
     return joiner_.next_due() == kNever ? std::nullopt : joiner_.take_overdue(clock_now());

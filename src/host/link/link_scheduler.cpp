@@ -109,7 +109,9 @@ void LinkScheduler::book(Turn& turn, const Message& message, Instant now) {
   turn.instead_.reset();
   if (const auto donor = message.or_next) turn.instead_ = {*donor, side.credits[*donor].end_of(message.rank)};
   turn.pages_ += message.pages;
-  if (turn.pages_ >= pages_per_message(message.direction, now)) turn.pages_ = 0;
+  const size_t whole_turn = message.direction == Direction::out ? pages_per_write(message.donors, now)
+                                                                : pages_per_message(Direction::in, now);
+  if (turn.pages_ >= whole_turn) turn.pages_ = 0;
   turn.earliest_ = turn.pages_ == 0 ? forecast(side, turn, now) : Instant{};
   turn.wait_per_page_ = (std::max(turn.earliest_, now) - now) / std::max<size_t>(message.pages, 1);
 }
@@ -164,6 +166,21 @@ size_t LinkScheduler::pages_per_message(Direction direction, Instant now) const 
     return kFewestPagesPerMessage;
   return std::clamp(pages_in(kLongestMessage), kFewestPagesPerMessage,
                     direction == Direction::in ? pace.pages_per_read : pace.pages_per_write);
+}
+
+size_t LinkScheduler::pages_per_write(std::span<const DonorIndex> donors, Instant now) const {
+  constexpr Duration kLongestRound = 50ms;  // Of all flows. Batch work may have only a seventh of the turns.
+  const size_t longest = pages_per_message(Direction::out, now);
+  if (bytes_per_second_ == 0) return longest;
+  const Side& side = sides_[static_cast<size_t>(Direction::out)];
+  double rate = bytes_per_second_ / static_cast<double>(donors.size());
+  for (const DonorIndex donor : donors) {
+    if (const uint32_t credit = side.donors[donor].kib_per_second.load(std::memory_order_relaxed);
+        credit != 0)
+      rate = std::min(rate, credit * 1024.0);
+  }
+  const double pages = rate * to_seconds(kLongestRound) / bytes_of(std::max<size_t>(side.busy_flows, 1));
+  return std::clamp<size_t>(static_cast<size_t>(pages), 1, longest);
 }
 
 size_t LinkScheduler::plan_turn(const Turn& turn, size_t queued, Rank rank, Instant now) {

@@ -84,6 +84,8 @@ class LinkScheduler {
   void note_scans_miss() { sides_[static_cast<size_t>(Direction::in)].unbooked_pages += 1; }
   [[nodiscard]] bool urgent_reads_about(Instant now) const;
   [[nodiscard]] size_t pages_per_message(Direction direction, Instant now) const;
+  // A write is shorter if many flows share little credit, since each waits while all the others send one.
+  [[nodiscard]] size_t pages_per_write(std::span<const DonorIndex> donors, Instant now) const;
   // How many of its queued pages a reader is to ask for now. More than a message come as a *stream*, which
   // the donor paces.
   size_t plan_turn(const Turn& turn, size_t queued, Rank rank, Instant now);
@@ -94,6 +96,10 @@ class LinkScheduler {
   // How many pages a flow may have unanswered. The pace alone would fill any queue in front of a link that is
   // slower than it is said to be.
   [[nodiscard]] size_t most_in_flight(Duration least_round_trip) const;
+  // Those that have pages to move. Their windows count them.
+  std::atomic<size_t>& busy_flows(Direction direction) {
+    return sides_[static_cast<size_t>(direction)].busy_flows;
+  }
 
  private:
   struct Pace;
@@ -109,6 +115,7 @@ class LinkScheduler {
     std::vector<DonorShare> donors{kMaxDonors};
     std::atomic<Instant> booked_at{};
     alignas(64) std::atomic<size_t> unbooked_pages = 0;
+    alignas(64) std::atomic<size_t> busy_flows = 0;
   };
 
   [[nodiscard]] const Pace& pace_at(Instant now) const;

@@ -1,4 +1,4 @@
-// When a request is sent again, and how many write-backs may be unanswered.
+// When a request is sent again.
 #pragma once
 
 #include <algorithm>
@@ -53,24 +53,6 @@ struct Sendings {
   [[nodiscard]] size_t next_pages(size_t most) const {
     return std::max<size_t>(most >> std::min(count, 8U), 1);
   }
-};
-
-// One process's pages in flight. It halves on a timeout and grows by one for each page stored.
-class WriteWindow {
- public:
-  [[nodiscard]] size_t pages() const { return pages_; }
-
-  void on_sent(const LinkScheduler& link, Duration least_round_trip) {
-    pages_ = std::min(pages_, link.most_in_flight(least_round_trip) / 2);  // Each goes out twice.
-  }
-  void on_stored(size_t pages) { pages_ = std::min(pages_ + pages, kLargest); }
-  void on_timeout() { pages_ = std::max(pages_ / 2, kLeast); }
-
- private:
-  static constexpr size_t kLeast = 60;
-  static constexpr size_t kLargest = 768;
-
-  size_t pages_ = kLargest / 2;
 };
 
 }  // namespace farfence::host

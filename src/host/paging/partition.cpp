@@ -352,7 +352,7 @@ void Partition::take_answer(const Lane& lane, Instant now) {
   if (header.kind == wire::Kind::read) {
     read_back_.on_reply(lane, now);
   } else if (header.kind == wire::Kind::write) {
-    outbox_.on_reply(header, reader);
+    outbox_.on_reply(lane, reader, now);
   } else if (header.kind == wire::Kind::grant) {
     context_.replicas.grants.on_reply(header, reader);
     if (Snapshot* snapshot = calls_.snapshot()) snapshot->on_grant_reply(header, reader);

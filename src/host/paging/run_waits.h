@@ -22,6 +22,7 @@ using RoughDuration = std::chrono::duration<float, std::nano>;
 // Of the reply that brought a page.
 struct ReplyTimes {
   RoughDuration on_link{};  // With its request.
+  RoughDuration queued{};   // Of bulk traffic: the part of that which the network's queues took.
   RoughDuration unread{};   // In a worker's socket.
 };
 

@@ -183,7 +183,7 @@ void Scan::send_write(Request& request, Instant now) {
     ask(request, copy, wire::Kind::write, Traffic::bulk);
     donors.push_back(copy.donor());
     request.due = now + host::resend_write_after(host_.fleet.round_trip(copy.donor()));
-    write_window_.on_sent(host_.link, host_.fleet.least_round_trip(copy.donor()));
+    write_window_.set_most(host_.link.most_in_flight(host_.fleet.least_round_trip(copy.donor())) / 2);
   }
   if (!donors.empty())
     return host_.link.book(turn_, {direction_, host::Rank::batch, request.pages.count, donors}, now);
@@ -207,7 +207,7 @@ void Scan::on_answer(Request& request, Instant now) {
     if (process_.map().has_changed()) process_.wake();
     paging_.pages_written += request.pages.count;
     paging_.longest_write = std::max(paging_.longest_write, now - request.began);
-    write_window_.on_stored(request.pages.count);
+    write_window_.on_reply(in_flight_, in_flight_ - request.pages.count, {}, now);
   }
   request.due = kNever;
   in_flight_ -= request.pages.count;

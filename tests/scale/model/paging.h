@@ -6,6 +6,7 @@
 
 #include "base/dice.h"
 #include "base/histogram.h"
+#include "host/link/flow_window.h"
 #include "host/link/retries.h"
 #include "model/host_node.h"
 
@@ -95,7 +96,7 @@ class Scan final : public Flow {
   Process& process_;
   host::Direction direction_;
   Page next_page_;
-  host::WriteWindow write_window_;
+  host::FlowWindow write_window_{host_.link, host::Direction::out};  // It is told of no queue.
   Duration least_round_trip_{};
   size_t in_flight_ = 0;
   uint64_t pages_done_ = 0;

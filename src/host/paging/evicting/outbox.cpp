@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kStalledAfter = 2ms;
 constexpr Duration kRedirectAfter = 5ms;  // A change of the map. By then nearly all pages have been stored.
+constexpr Duration kResendPutOffAfter = 100ms;  // The donor may have had no room to keep it.
 
 // A read-only copy that no Parting has reached takes its room at the first write. If its donor has none, it
 // moves.
@@ -55,6 +56,7 @@ void Outbox::fill(uint32_t slot, Page page, Instant now) {
   context_.table.set_state(page, PageState::outbox);
   slots_[slot].page = page;
   slot_of_[page] = slot;
+  window_.set_busy(true);
   enqueue(slot, now);
 }
 
@@ -76,7 +78,10 @@ const std::byte* Outbox::contents(Page page) const {
   return context_.channel.outbox[slot_of_.at(page)].data();
 }
 
-void Outbox::withdraw(Page page) { hand_back(slot_of_.extract(page).mapped()); }
+void Outbox::withdraw(Page page) {
+  hand_back(slot_of_.extract(page).mapped());
+  window_.set_busy(!slot_of_.empty());
+}
 
 void Outbox::free_frame(uint32_t slot) {
   withdraw(slots_[slot].page);
@@ -138,7 +143,6 @@ Copies Outbox::settle(uint32_t index) {
     context_.map.note_write(slot.page, targets);
     free_frame(index);
     ++context_.pages_written;
-    window_.on_stored(1);
     acknowledged_ = true;
   }
   return missing;
@@ -171,10 +175,19 @@ Instant Outbox::review(Instant now) {
     if (!overdue && now < resend_at) break;
     const Copies missing = settle(slot);
     if (missing.empty()) continue;
-    bool goes_first = false;
-    if (!overtaken(slots_[slot], missing)) {
+    Copies unheard;
+    std::ranges::remove_copy_if(missing, std::back_inserter(unheard),
+                                std::bind_front(&Slot::put_off_by, &slots_[slot]));
+    if (unheard.empty() && now < slots_[slot].sent_at + kResendPutOffAfter) {
       if (!overdue) break;
-      for (const Copy& copy : missing) context_.fleet.note_unanswered(copy.donor(), slots_[slot].sendings);
+      post(sent_, slot, Slot::Stage::sent, now + resend_write_after(round_trip_));
+      continue;
+    }
+    if (unheard.empty()) slots_[slot].sendings = {};  // None of them was lost on the way.
+    bool goes_first = false;
+    if (!overtaken(slots_[slot], unheard)) {
+      if (!overdue) break;
+      for (const Copy& copy : unheard) context_.fleet.note_unanswered(copy.donor(), slots_[slot].sendings);
       goes_first = !std::exchange(timed_out, true);
     }
     enqueue(slot, now);
@@ -197,8 +210,7 @@ void Outbox::redirect(Instant now) {
   redirect_at_ = kNever;
   for (const Posting& posting : sent_) {
     const Slot& slot = slots_[posting.slot];
-    if (!is_live(posting)) continue;
-    if (now - slot.sent_at < kRedirectAfter) break;
+    if (!is_live(posting) || now - slot.sent_at < kRedirectAfter) continue;
     if (slot.has_new_target(settle(posting.slot))) enqueue(posting.slot, now);
   }
 }
@@ -211,8 +223,10 @@ void Outbox::finish(const Shipment& shipment) {
   }
 }
 
-void Outbox::on_reply(const wire::Header& header, wire::Reader reader) {
+void Outbox::on_reply(const Lane& lane, wire::Reader reader, Instant now) {
+  const wire::Header& header = lane.header;
   if (!context_.hear(header, Direction::out)) return;
+  const size_t were_in_flight = in_flight_;
   const auto items = reader.take<wire::PageItem>(header.count);
   for (const wire::PageItem& item : items) {
     if (item.tag >= slots_.size()) continue;
@@ -235,6 +249,8 @@ void Outbox::on_reply(const wire::Header& header, wire::Reader reader) {
       context_.map.remove(extent, item.copy);
     } else if (item.status == wire::Status::no_room) {
       move_away(context_.replicas, extent, item.copy, slot.sent_at);
+    } else if (item.status == wire::Status::working) {
+      for (Sending& sending : slot.sent) sending.put_off |= sending.copy == item.copy;
     } else if (item.status == wire::Status::ok) {
       slot.acknowledgements.at(context_.map.slot_of(extent, item.copy)) = {item.copy, header.stamp};
       // Of a page that was sent twice, either sending may have been answered.
@@ -245,6 +261,7 @@ void Outbox::on_reply(const wire::Header& header, wire::Reader reader) {
       settle(item.tag);
     }
   }
+  window_.on_reply(were_in_flight, in_flight_, std::chrono::round<Duration>(lane.reply_times.queued), now);
 }
 
 }  // namespace farfence::host

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "host/link/flow_window.h"
 #include "host/link/retries.h"
 #include "host/paging/context.h"
 #include "host/paging/evicting/shipment.h"
@@ -22,6 +23,7 @@ class Outbox {
   // A slot that has been used stays charged to the process's cgroup.
   [[nodiscard]] uint64_t capacity() const { return std::min(slots_.size(), context_.frames.most_leaving()); }
   [[nodiscard]] bool has_room() const { return slots_.size() - free_.size() < capacity(); }
+  [[nodiscard]] std::span<const uint32_t> free_slots() const { return free_; }  // The last is lent first.
   // A slot is lent to an order, which fills it or hands it back.
   uint32_t lend();
   [[nodiscard]] bool lend_exactly(uint32_t slot);
@@ -46,7 +48,7 @@ class Outbox {
   Shipment claim(const Lane& lane, Instant now);
   void send(Shipment& shipment, Lane& lane) const { shipment.send(context_.channel, context_.sealer, lane); }
   void finish(const Shipment& shipment);
-  void on_reply(const wire::Header& header, wire::Reader reader);
+  void on_reply(const Lane& lane, wire::Reader reader, Instant now);
 
   // Pages that will free their frames soon, as far as can be told.
   [[nodiscard]] uint64_t expected(Instant now) const {
@@ -65,6 +67,7 @@ class Outbox {
     wire::CopyId copy;
     Instant at;
     const Sender* socket;
+    bool put_off = false;  // Its donor has said that it arrived, and must wait.
   };
   struct alignas(64) Slot {
     enum class Stage : uint8_t { free, lent, queued, sent, blocked } stage = Stage::free;
@@ -83,6 +86,10 @@ class Outbox {
     [[nodiscard]] const Sending* sent_to(wire::CopyId copy) const {
       const auto* found = std::ranges::find(sent, copy, &Sending::copy);
       return found == sent.end() ? nullptr : found;
+    }
+    [[nodiscard]] bool put_off_by(const Copy& copy) const {
+      const Sending* sending = sent_to(copy.id());
+      return sending != nullptr && sending->put_off;
     }
     [[nodiscard]] bool has_new_target(const Copies& missing) const {
       return std::ranges::any_of(missing, [&](const Copy& copy) { return sent_to(copy.id()) == nullptr; });
@@ -138,7 +145,7 @@ class Outbox {
   // By the time of sending. Answers keep their order only on one socket.
   absl::flat_hash_map<std::pair<DonorIndex, const Sender*>, Instant> acknowledged_up_to_;
   size_t in_flight_ = 0;
-  WriteWindow window_;
+  FlowWindow window_{context_.link, Direction::out};
   uint64_t last_posting_ = 0;
   uint64_t map_revision_ = 0;
   LinkScheduler::Turn turn_;

@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kPagesPerTurn = 2 * wire::kMaxPagesPerMessage;
 constexpr size_t kMessagesPerTurn = 8;
 constexpr Duration kLongestUnpacedTurn = 80us;
+constexpr size_t kLargestWindow = 768;
 
 bool is_zeros(std::span<const std::byte, kPageBytes> page) {
   return page[0] == std::byte{} && std::memcmp(page.data(), page.data() + 1, kPageBytes - 1) == 0;
@@ -40,6 +41,7 @@ Shipment Outbox::claim(const Lane& lane, Instant now) {
   const size_t unpaced = context_.run.latency_class && queued_.size() > kPagesPerTurn
                              ? context_.link.pages_in(kLongestUnpacedTurn) / 2
                              : 0;
+  window_.review(in_flight_, now);
   const auto may_go_on = [&] {
     if (!shipment.items.empty() && shipment.items.size() < unpaced) return next_turn() != kNever;
     return next_turn() <= now && context_.link.has_come(turn_, rank, now);
@@ -53,10 +55,9 @@ Shipment Outbox::claim(const Lane& lane, Instant now) {
 }
 
 bool Outbox::pack(Shipment& shipment, Rank rank, const Lane& lane, Instant now) {
-  const size_t longest = context_.link.pages_per_message(Direction::out, now);
   // The pages that filled the last messages are still listed.
   while (!queued_.empty() && !is_live(queued_.front())) queued_.pop_front();
-  for (size_t index = 0; index < std::min(longest, queued_.size()); ++index) {
+  for (size_t index = 0; index < std::min<size_t>(wire::kMaxPagesPerMessage, queued_.size()); ++index) {
     anticipate(queued_[index].slot);
     __builtin_prefetch(&context_.channel.outbox[queued_[index].slot]);
   }
@@ -78,6 +79,7 @@ bool Outbox::pack(Shipment& shipment, Rank rank, const Lane& lane, Instant now) 
     message.address = context_.map.view()[copy.donor()].address;
     donors.push_back(copy.donor());
   }
+  const size_t longest = std::min(context_.link.pages_per_write(donors, now), window_.pages());
   Packing packing{shipment, std::span(shipment.messages).last(donors.size()), &lane.sender, now, longest,
                   longest};
   add_to(packing, oldest, targets);
@@ -90,7 +92,8 @@ bool Outbox::pack(Shipment& shipment, Rank rank, const Lane& lane, Instant now) 
   }
 
   context_.link.book(turn_, {Direction::out, rank, items.size(), donors}, now);
-  window_.on_sent(context_.link, least_round_trip);
+  // Each goes out twice.
+  window_.set_most(std::min(context_.link.most_in_flight(least_round_trip) / 2, kLargestWindow));
   return true;
 }
 
