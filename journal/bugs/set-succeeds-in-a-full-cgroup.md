@@ -1,13 +1,14 @@
 # `set --reserve` can report success in a nearly full cgroup
 
-**Found by** a model, when `test_a_run_starts_programs_while_a_set_waits_and_fails` failed once on a busy machine. It is open.
+**Found by** a model, when `test_a_run_starts_programs_while_a_set_waits_and_fails` failed once on a busy machine.
 
-**How it shows.** A stopped job holds 56 MiB of a cache of 64. A shell in a cgroup of 256 MiB keeps starting programs, and `set` raises its reservation to 48 MiB. That should fail. With 178 MiB of local memory in the cgroup, it did in 72 of 72 runs. With 198 MiB, it reported success in 12 of 48.
+**How it showed.** A shell in a cgroup of 256 MiB keeps starting programs, and `set` raises its reservation to 48 MiB. With 198 MiB of local memory there, that should fail, but it reported success in 12 of 48 runs.
 
-**Likely cause,** from reading alone. `Admission::await_reservation` waits for the cache and then for the cgroups, and never sees both hold at once. A reservation that its cgroup cannot hold for a moment needs no frames, so the first wait ends. The second ends when the programs' local memory falls again.
+**Cause.** Version 1 of cgroups shows a process that is ending in the top cgroup. The daemon then took its run for one that is only partly in the cgroup, and judged each process apart.
+None of them owned the reservation, so the cgroup was never asked for it. The same mistake made any run lose its place among the cgroup's reservations whenever a child ended.
 
-The first guesses were that the cgroup had memory to spare, and that the stopped job was displaced for the programs' sake. Neither explains why a fuller cgroup makes it more frequent. The second may explain the one success in 16 runs in a cgroup of 512 MiB, where the reservation just fits.
+Wrong guesses were that the cache and the cgroups are asked at different moments, and that the cgroup had memory to spare.
 
-**To try.** Ask the cache again after the cgroups have answered.
+**Fix.** A process whose threads are all exiting has no say in where its run is. A reservation is judged by a fresh look at each of the run's cgroups, and waits until a new daemon has surveyed them.
 
-**Test.** The one above, in `tests/faults/cache/test_run_terms.py`. It has the cgroup of 512 MiB, so it rarely shows it.
+**Test.** `test_a_set_is_judged_by_the_cgroup_of_a_run_whose_programs_keep_ending`, in `tests/faults/cache/test_run_terms.py`, failed in 6 of 9 runs without the fix. The first test has its cgroup of 256 MiB back.

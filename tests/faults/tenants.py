@@ -66,8 +66,8 @@ def make_cgroup():
 
 def crowded_cgroup(make_cgroup, rig, mib):
     """A reservation of that size may be asked for in it, but must wait for neighbours: it has no memory to spare."""
-    cgroup = make_cgroup(512)  # A reservation may fill it to 480 MiB, but nothing is spare beyond 448.
-    assert ask(rig.spawn([TENANT], preexec_fn=cgroup.enter), f"fill-local {454 - mib}") == "0"
+    cgroup = make_cgroup(256)  # A reservation may fill it to 240 MiB, but nothing is spare beyond 224.
+    assert ask(rig.spawn([TENANT], preexec_fn=cgroup.enter), f"fill-local {226 - mib}") == "0"
     return cgroup
 
 

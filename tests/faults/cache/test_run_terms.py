@@ -264,7 +264,14 @@ def test_it_does_not_count_against_its_user_and_set_cannot_change_it(make_rig):
 
 # `set`.
 
-@pytest.mark.known_bug("set-succeeds-in-a-full-cgroup", shows="it reported success", depends_on_timing=True)
+def test_a_set_is_judged_by_the_cgroup_of_a_run_whose_programs_keep_ending(make_cgroup, rig):
+    cgroup = crowded_cgroup(make_cgroup, rig, 28)
+    jobs = shell(rig, "jobs", popen={"preexec_fn": cgroup.enter})
+    tell(jobs, "while :; do for n in 1 2 3 4; do /bin/true & done; wait; done")
+    for _ in range(3):
+        assert "does not fit the program's cgroup" in set_terms(rig, "jobs", "--reserve=48M").stderr
+
+
 def test_a_run_starts_programs_while_a_set_waits_and_fails(make_cgroup, rig):
     jobs, cgroup = shell_that_must_wait(make_cgroup, rig, "jobs", 48)
     hog = stopped_hog(rig, 56)

@@ -403,7 +403,8 @@ Admission::Verdict Admission::check(const Share& share, const Runs::Configured* 
 // The one whose cgroups must hold the reservation: its owner, if it has one.
 int Admission::chief_process(const Run& run) const {
   const std::vector<int> pids = processes_.pids_of(run);
-  return pids.empty() ? run.record.founder.pid : pids.front();
+  const auto chief = std::ranges::find_if_not(pids, is_ending);
+  return chief == pids.end() ? run.record.founder.pid : *chief;
 }
 
 }  // namespace farfence::host

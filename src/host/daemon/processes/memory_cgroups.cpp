@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/cgroups.h"
+#include "base/proc_files.h"
 #include "base/units.h"
 #include "host/cache/ledger/books.h"
 #include "host/daemon/processes/cgroup_plan.h"
@@ -38,7 +39,22 @@ std::vector<MemoryBound> limited_cgroups(const std::string& membership) {
   return bounds;
 }
 
-std::string membership_of(int pid) { return cgroup_membership(std::to_string(pid)); }
+bool is_living_thread(const std::filesystem::path& thread) {
+  constexpr int kFieldsBeforeFlags = 6;  // After the name.
+  constexpr uint64_t kExiting = 4;       // PF_EXITING
+  const std::string stat = text_in(thread / "stat");
+  std::istringstream fields(stat.substr(stat.rfind(')') + 1));
+  std::string skipped;
+  for (int field = 0; field < kFieldsBeforeFlags; ++field) fields >> skipped;
+  uint64_t flags = 0;
+  return fields >> flags && (flags & kExiting) == 0;
+}
+
+// Empty if it is ending.
+std::string membership_of(int pid) {
+  const std::string membership = cgroup_membership(std::to_string(pid));
+  return is_ending(pid) ? "" : membership;
+}
 
 std::map<std::filesystem::path, uint64_t> frames_by_cgroup(std::span<const PlacedReservation> reservations) {
   std::map<std::filesystem::path, uint64_t> frames;
@@ -54,6 +70,15 @@ uint64_t frames_left_under(const MemoryBound& bound) {
 }
 
 }  // namespace
+
+bool is_ending(int pid) {
+  std::error_code gone;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), gone), end;
+       thread != end; thread.increment(gone)) {
+    if (is_living_thread(*thread)) return false;
+  }
+  return true;
+}
 
 Result<> check_fits_cgroups(PlacedReservation reservation, std::span<const PlacedReservation> others) {
   const std::vector<MemoryBound> bounds = limited_cgroups(membership_of(reservation.pid));
@@ -121,16 +146,20 @@ Result<> MemoryCgroups::await_room(const Tenant& tenant) {
 
 std::optional<MemoryCgroups::Obstacle> MemoryCgroups::obstacle_to(const std::shared_ptr<CacheRun>& run) {
   const std::lock_guard lock(mutex_);
-  for (const auto& [path, group] : groups_) {
+  const auto is_of_run = [&](const auto& entry) { return entry.first.run.lock() == run; };
+  for (auto& [path, group] : groups_) {
+    if (std::ranges::none_of(group.rooms, is_of_run)) continue;
+    if (restoring_) return Obstacle{kUnlimited, "the host daemon is just starting; try again"};
+    group.due = {};
+    confine_runs(clock_now());
     if (group.kept.contains(run) && group.awaited != 0) {
       return Obstacle{group.awaited,
                       fmt::format("cannot reserve that much in the program's cgroup {}: {} of it is held by "
                                   "processes that are stopped or whose pages cannot leave",
                                   path.string(), format_size(group.awaited * kPageBytes))};
     }
-    if (std::ranges::any_of(group.rooms, [&](const auto& one) {
-          return one.second.is_short && one.first.run.lock() == run;
-        })) {
+    if (std::ranges::any_of(group.rooms,
+                            [&](const auto& one) { return one.second.is_short && is_of_run(one); })) {
       return Obstacle{
           group.local,
           fmt::format("the reservation does not fit the program's cgroup {} beside its {} of local "
@@ -167,7 +196,7 @@ bool MemoryCgroups::has_any_growing_moved() {
     const std::string membership = membership_of(pid);
     const std::lock_guard lock(mutex_);
     const auto known = memberships_.find(pid);
-    return known != memberships_.end() && known->second != membership;
+    return !membership.empty() && known != memberships_.end() && known->second != membership;
   });
 }
 
@@ -187,18 +216,27 @@ MemoryCgroups::Group& MemoryCgroups::group_of(const MemoryBound& bound) {
   return groups_.try_emplace(bound.path, Group{.bound = bound}).first->second;
 }
 
-// A run or a newcomer that is not listed may still be attaching, so it stays where it was admitted.
+// A run or a newcomer that is not listed may still be attaching, so it stays where it was admitted. A
+// process that is ending has not left its run's cgroups.
 void MemoryCgroups::survey(const std::vector<Tenant>& tenants) {
   const std::lock_guard lock(mutex_);
   restoring_ = false;
   next_look_ = {};
   limits_.clear();
   std::erase_if(memberships_, [](const auto& entry) { return kill(entry.first, 0) != 0 && errno == ESRCH; });
-  std::map<std::shared_ptr<CacheRun>, std::vector<int>> runs;
+  struct Whereabouts {
+    size_t processes = 0;
+    std::map<Group*, std::vector<int>> pids;
+  };
+  std::map<std::shared_ptr<CacheRun>, Whereabouts> runs;
   std::set<int> attaching = std::exchange(arrivals_, {});
   for (const Tenant& tenant : tenants) {
-    runs[tenant.run].push_back(tenant.pid);
     attaching.erase(tenant.pid);
+    const std::vector<MemoryBound>& bounds = limits_of(tenant.pid);
+    if (memberships_[tenant.pid].empty()) continue;
+    Whereabouts& found = runs[tenant.run];
+    ++found.processes;
+    for (const MemoryBound& bound : bounds) found.pids[&group_of(bound)].push_back(tenant.pid);
   }
   for (auto& [path, group] : groups_) {
     group.due = {};
@@ -207,13 +245,9 @@ void MemoryCgroups::survey(const std::vector<Tenant>& tenants) {
       return !run || (runs.contains(run) && !attaching.contains(entry.first.part.value_or(0)));
     });
   }
-  for (const auto& [run, pids] : runs) {
-    std::map<Group*, std::vector<int>> places;
-    for (const int pid : pids) {
-      for (const MemoryBound& bound : limits_of(pid)) places[&group_of(bound)].push_back(pid);
-    }
-    for (const auto& [group, inside] : places) {
-      const bool whole = inside.size() == pids.size();
+  for (const auto& [run, found] : runs) {
+    for (const auto& [group, inside] : found.pids) {
+      const bool whole = inside.size() == found.processes;
       for (const int pid : inside) group->rooms.try_emplace({run, whole ? CacheRun::Part() : pid});
     }
   }

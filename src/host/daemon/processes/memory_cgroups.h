@@ -92,6 +92,9 @@ class MemoryCgroups {
   bool has_warned_ = false;
 };
 
+// Or has ended. Version 1 shows such a process in the top cgroup, wherever it was.
+bool is_ending(int pid);
+
 // A reservation, with eviction's slack, and the process whose cgroups are charged for it.
 struct PlacedReservation {
   int pid = 0;
