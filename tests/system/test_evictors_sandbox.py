@@ -3,6 +3,7 @@
 import errno
 import os
 import re
+import signal
 import socket
 import sys
 
@@ -11,8 +12,8 @@ import pytest
 from local_cluster import BUILD, execute
 from test_library import LIBRARY
 from test_plugins import WITHOUT_PROC
-from test_privileges import DROP_ROOT, UNPRIVILEGED, assert_it_pages_and_may_still_dump_core, await_status, \
-    evictor_of, start
+from test_privileges import DROP_ROOT, START_A_THREAD, UNPRIVILEGED, assert_it_pages_and_may_still_dump_core, \
+    await_status, evictor_of, start
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
@@ -21,12 +22,19 @@ AS_A_USER = ["setpriv", "--reuid=4101", "--regid=4101", "--clear-groups", "--inh
              "--ambient-caps=+dac_override", "--no-new-privs"]
 FAKING = BUILD / "tests/programs/faking"
 OPEN, IOCTL, SOCKET, KCMP, PIDFD_GET_INFO = 2, 16, 41, 312, 0xC040FF0B
-FILTER = f"""import struct
-code = ctypes.create_string_buffer(
-    struct.pack("HBBI" * 4, 0x20, 0, 0, 0, 0x15, 0, 1, {SOCKET}, 6, 0, 0, 0x50001, 6, 0, 0, 0x7fff0000))
-rules = struct.pack("HP", 4, ctypes.addressof(code))
-assert libc.prctl(22, 2, rules, 0, 0) == 0"""
+MBIND = 237
+FAIL, KILL = 0x50000 | errno.EXDEV, 0x80000000
+FOR_ONE_THREAD, FOR_ALL_THREADS = "libc.prctl(22, 2, rules, 0, 0)", "libc.syscall(317, 1, 1, rules)"
 LANDLOCK = "assert libc.syscall(446, libc.syscall(444, (1).to_bytes(8, 'little'), 8, 0), 0) == 0"
+
+
+def forbidding(call, how, verdict=FAIL, result=0):
+    return f"""import struct
+code = ctypes.create_string_buffer(
+    struct.pack("HBBI" * 4, 0x20, 0, 0, 0, 0x15, 0, 1, {call}, 6, 0, 0, {verdict}, 6, 0, 0, 0x7fff0000))
+rules = struct.pack("HP", 4, ctypes.addressof(code))
+assert {how} == {result}
+"""
 
 
 def test_without_proc_it_follows_a_change_of_user(cluster):
@@ -61,15 +69,40 @@ def test_it_can_open_no_file_once_the_program_has_landlock_rules(cluster, machin
     assert result_on_evictor(program, OPEN, "$path", os.O_RDONLY) == -errno.EACCES
 
 
-@pytest.mark.known_bug("evictor-outside-the-sandbox", shows="it has made a socket")
-def test_it_cannot_make_a_call_that_the_first_thread_has_given_up(cluster):
-    program = start(cluster, AS_A_USER + cluster.prefix(), FILTER)
+@pytest.mark.parametrize("steps", [
+    pytest.param(forbidding(SOCKET, FOR_ONE_THREAD), id="for itself"),
+    pytest.param(forbidding(SOCKET, FOR_ALL_THREADS), id="for all"),
+    pytest.param(forbidding(KCMP, FOR_ALL_THREADS) + forbidding(SOCKET, FOR_ALL_THREADS), id="in a second for all"),
+    pytest.param(START_A_THREAD + forbidding(SOCKET, FOR_ONE_THREAD), id="beside another thread",
+                 marks=pytest.mark.known_bug("evictor-outside-the-sandbox", shows="it has made a socket"))])
+def test_it_cannot_make_a_call_that_the_first_thread_has_given_up(cluster, steps):
+    program = start(cluster, AS_A_USER + cluster.prefix(), steps)
     assert result_on_evictor(program, SOCKET, int(socket.AF_INET), int(socket.SOCK_DGRAM)) < 0, "it has made a socket"
 
 
-def test_a_filter_for_all_threads_may_follow_one_for_the_first(cluster):
-    program = start(cluster, AS_A_USER + cluster.prefix(), FILTER + "; assert libc.syscall(317, 1, 1, rules) == 0")
-    assert_it_pages_and_may_still_dump_core(program)
+@pytest.mark.parametrize("between", ["", START_A_THREAD], ids=["at once", "after a thread"])
+def test_a_filter_for_all_threads_may_follow_one_for_the_first(cluster, between):
+    steps = forbidding(SOCKET, FOR_ONE_THREAD) + between + forbidding(SOCKET, FOR_ALL_THREADS)
+    assert_it_pages_and_may_still_dump_core(start(cluster, AS_A_USER + cluster.prefix(), steps))
+
+
+@pytest.mark.parametrize("user", [[], AS_A_USER], ids=["root", "a user"])
+@pytest.mark.parametrize("verdict", [FAIL, KILL], ids=["fails", "kills"])
+def test_a_lone_thread_may_forbid_all_threads_a_call_of_paging(cluster, user, verdict):
+    steps = forbidding(MBIND, FOR_ALL_THREADS, verdict)
+    if verdict == FAIL:
+        steps += f"ctypes.CDLL(None, use_errno=True).syscall({MBIND}); assert ctypes.get_errno() == {errno.EXDEV}"
+    assert_it_pages_and_may_still_dump_core(start(cluster, user + cluster.prefix(), steps))
+
+
+def test_beside_another_thread_that_is_refused(cluster):
+    steps = START_A_THREAD + forbidding(MBIND, FOR_ALL_THREADS, result=-1)
+    assert_it_pages_and_may_still_dump_core(start(cluster, AS_A_USER + cluster.prefix(), steps))
+
+
+def test_the_program_is_still_killed_for_what_its_filter_kills_for(cluster):
+    steps = forbidding(SOCKET, FOR_ALL_THREADS, KILL) + f"print('changed'); libc.syscall({SOCKET})"
+    assert start(cluster, ["prlimit", "--core=0", *AS_A_USER, *cluster.prefix()], steps).wait(60) == -signal.SIGSYS
 
 
 def test_attaching_leaves_root_free_to_gain_privileges(cluster):

@@ -48,9 +48,9 @@ void Assistants::open(channel::Channel& channel, int doorbell, int clone_flags) 
   for (Word& thread_id : thread_ids_) thread_id = 0;
 }
 
-std::optional<uint64_t> Assistants::count_filters() const {
+std::optional<uint64_t> Assistants::status_number(const char* label) const {
   Text status(own_status_);
-  return status.skip_past("\nSeccomp_filters:") ? status.number() : std::nullopt;
+  return status.skip_past(label) ? status.number() : std::nullopt;
 }
 
 bool Assistants::carry_out_order() {

@@ -25,7 +25,9 @@ class Assistants {
   // Before the thread is confined. It was itself made with these flags, so its filters allow them.
   void open(channel::Channel& channel, int doorbell, int clone_flags);
   // The seccomp filters that they would have, unless /proc is hidden.
-  [[nodiscard]] std::optional<uint64_t> count_filters() const;
+  [[nodiscard]] std::optional<uint64_t> count_filters() const { return status_number("\nSeccomp_filters:"); }
+  // Likewise, of the whole process.
+  [[nodiscard]] std::optional<uint64_t> count_threads() const { return status_number("\nThreads:"); }
   // Once farfence has installed its last filter.
   void note_filters() { filters_ = count_filters(); }
   // One that the program has since put on all its threads might kill it for a further kind of call.
@@ -45,6 +47,7 @@ class Assistants {
  private:
   static constexpr uint32_t kMost = channel::kEvictors - 1;
 
+  [[nodiscard]] std::optional<uint64_t> status_number(const char* label) const;
   void start_one();
 
   // These run on any of the threads. The evictor's number is zero.

@@ -10,11 +10,10 @@ namespace {
 
 constinit bool confined = false;
 
-}  // namespace
+constinit std::array<sock_filter, BPF_MAXINSNS> offered_code{};
+constinit uint16_t offered_length = 0;
 
-MaybeFailure confine_this_thread() {
-  if (sys(SYS_getuid) > 0 && sys(SYS_geteuid) > 0) return std::nullopt;
-  SeccompProgram filter(failing_with(EPERM));
+void allow_evictors_calls(SeccompProgram& filter) {
   for (const int number : {SYS_futex, SYS_ioctl, SYS_write, SYS_madvise, SYS_process_madvise, SYS_sched_yield,
                            SYS_pread64, SYS_exit_group})
     filter.add(number, SECCOMP_RET_ALLOW, {});
@@ -40,9 +39,46 @@ MaybeFailure confine_this_thread() {
   // For the end of its handshake. It cannot make another socket.
   for (const int number : {SYS_recvmsg, SYS_close, SYS_munmap, SYS_exit})
     filter.add(number, SECCOMP_RET_ALLOW, {});
+}
+
+}  // namespace
+
+MaybeFailure confine_this_thread() {
+  if (sys(SYS_getuid) > 0 && sys(SYS_geteuid) > 0) return std::nullopt;
+  SeccompProgram filter(failing_with(EPERM));
+  allow_evictors_calls(filter);
   const long result = filter.install(failing_with(EPERM), 0);
   confined = result == 0;
   return failure_if_negative("confine the evictor thread", result);
+}
+
+// The program's thread gets this one too. It is never the stricter, and of equal verdicts the later counts.
+bool offer_filter(const sock_fprog* programs) {
+  SeccompProgram exceptions(SECCOMP_RET_ALLOW);
+  allow_evictors_calls(exceptions);
+  // For that thread, until it has installed its own.
+  for (const int number : {SYS_rt_sigprocmask, SYS_rt_sigaction, SYS_rt_sigreturn, SYS_seccomp})
+    exceptions.add(number, SECCOMP_RET_ALLOW, {});
+  exceptions.add(SYS_prctl, SECCOMP_RET_ALLOW, {equals(lower_half(0), PR_SET_SECCOMP)});
+  exceptions.leave_other_architectures_to_what_follows();
+  if (!is_readable_whole(programs) || exceptions.rules().size() + programs->len > offered_code.size())
+    return false;
+
+  offered_length = 0;
+  for (const sock_filter& instruction : exceptions.rules()) offered_code[offered_length++] = instruction;
+  for (const sock_filter& instruction : std::span(programs->filter, programs->len)) {
+    if (!is_readable(&instruction)) return false;
+    sock_filter& copy = offered_code[offered_length++] = instruction;
+    if (copy.code == (BPF_RET | BPF_K) && raises_sigsys(copy.k)) copy.k = failing_with(EPERM);
+  }
+  return true;
+}
+
+// The kernel refuses if the other thread has a filter that this one lacks.
+void take_offered_filter() {
+  const sock_fprog filter{offered_length, offered_code.data()};
+  confined = sys(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
+                 SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_SPEC_ALLOW, &filter) == 0;
 }
 
 bool is_confined() { return confined; }

@@ -30,22 +30,34 @@ bool is_for_this_process(int userfaultfd) {
   return sys(SYS_ioctl, userfaultfd, kernel::kUffdioMove, &request) == -ENOENT;
 }
 
-bool is_traced_by_strace() {
-  const uint64_t tracer = own_status_number("\nTracerPid:").value_or(0);
-  if (tracer == 0) return false;
+bool file_of_process_passes(uint64_t process, const char* name, bool (*test)(Text&)) {
   std::array<char, 24> digits{};
-  std::to_chars(digits.begin(), digits.end() - 1, tracer);
-  const long name = open_in(AT_FDCWD, Message({"/proc/", digits.data(), "/comm"}).c_str());
-  const bool is_strace = Text(name).skip("strace\n");
-  sys(SYS_close, name);
-  return is_strace;
+  std::to_chars(digits.begin(), digits.end() - 1, process);
+  const long file = open_in(AT_FDCWD, Message({"/proc/", digits.data(), "/", name}).c_str());
+  Text text(file);
+  const bool passes = test(text) && !text.failed();
+  sys(SYS_close, file);
+  return passes;
+}
+
+bool names_strace(Text& name) { return name.skip("strace\n"); }
+
+// strace installs a filter only for --seccomp-bpf, which may be abbreviated.
+bool asks_for_no_filter(Text& command_line) {
+  while (!command_line.has_ended()) {
+    if (command_line.skip_past("--sec")) return false;
+  }
+  return true;
 }
 
 // strace reads far memory and may so wait for this thread, which must therefore not wait for strace. Any
-// other tracer may set breakpoints, and one of those kills a thread that is not traced. A foreign filter may
-// be strace's, and would fail the calls of such a thread.
+// other tracer may set breakpoints, and one of those kills a thread that is not traced. A filter of strace's
+// own would fail the calls of such a thread.
 int flag_for_tracers() {
-  const bool hidden = is_traced_by_strace() && own_status_number("\nSeccomp_filters:") == count_own_filters();
+  const uint64_t tracer = own_status_number("\nTracerPid:").value_or(0);
+  const bool hidden = tracer != 0 && file_of_process_passes(tracer, "comm", names_strace) &&
+                      (own_status_number("\nSeccomp_filters:") == count_own_filters() ||
+                       file_of_process_passes(tracer, "cmdline", asks_for_no_filter));
   return hidden ? CLONE_UNTRACED : 0;
 }
 
@@ -173,6 +185,30 @@ void Evictor::do_errand() {
 
 void Evictor::follow_landlock() {
   have_done([] { give_up_files_and_ports(); });
+}
+
+// A foreign filter might kill for seccomp. An assistant that has just ended is counted for a moment more.
+bool Evictor::enter_sandbox(bool is_offered, bool may_call_seccomp) {
+  struct Entry {
+    void operator()() {
+      constexpr timespec kMoment{.tv_nsec = 2'000'000};
+      Assistants& assistants = evictor->assistants_;
+      if (assistants.count_threads() != 2) sleep_while(Word(), 0, &kMoment);
+      if (assistants.count_threads() != 2) return;
+      if (is_offered && !is_confined() && (may_call_seccomp || !evictor->may_have_foreign_filter())) {
+        const bool knew_them_all = !assistants.may_have_new_filter();
+        take_offered_filter();
+        if (knew_them_all) assistants.note_filters();
+      }
+      is_inside = is_confined();
+    }
+
+    Evictor* evictor;
+    bool is_offered;
+    bool may_call_seccomp;
+    bool is_inside = false;
+  };
+  return have_done(Entry{this, is_offered, may_call_seccomp}).is_inside;
 }
 
 bool Evictor::may_have_foreign_filter() const {

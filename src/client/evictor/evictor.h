@@ -64,6 +64,10 @@ class Evictor {
     have_done([layout] { sys(SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, layout, sizeof *layout, 0); });
   }
 
+  // If the program has one thread, takes any filter that it has offered (see confinement.h). Returns whether
+  // it has only one, and this thread is confined.
+  bool enter_sandbox(bool is_offered, bool may_call_seccomp);
+
   // Before the program puts a seccomp filter on all its threads. Any thread may call it at any time.
   void expect_filter() { assistants_.stop_starting(); }
 

@@ -52,11 +52,15 @@ class Text {
       const long result = sys(SYS_pread64, file_, chunk_.data(), chunk_.size(), offset_);
       failed_ |= result < 0;
       size_ = std::max(0L, result);
+      ended_ = size_ == 0;
       offset_ += size_;
       at_ = 0;
     }
     return at_ < size_ ? chunk_[at_++] : '\0';
   }
+
+  // For a file that has zeros in it.
+  [[nodiscard]] bool has_ended() const { return ended_; }
 
   // If so, what was not found may be there all the same.
   [[nodiscard]] bool failed() const { return failed_; }
@@ -87,6 +91,7 @@ class Text {
   long offset_ = 0;
   long size_ = 0;
   long at_ = 0;
+  bool ended_ = false;
   bool failed_ = false;
   std::array<char, 4096> chunk_{};
 };

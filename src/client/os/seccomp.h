@@ -53,6 +53,12 @@ constexpr Test is_not_null(int argument) {
 
 constexpr uint32_t failing_with(int error) { return SECCOMP_RET_ERRNO | error; }
 
+constexpr bool raises_sigsys(uint32_t result) {
+  const uint32_t action = result & SECCOMP_RET_ACTION_FULL;
+  return action == SECCOMP_RET_KILL_PROCESS || action == SECCOMP_RET_KILL_THREAD ||
+         action == SECCOMP_RET_TRAP;
+}
+
 // The first rule whose tests all hold decides a call.
 class SeccompProgram {
  public:
@@ -92,6 +98,14 @@ class SeccompProgram {
     skip_one_if_among(offset, values);
     emit(BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW));
   }
+
+  // These two are for rules that go before another filter's.
+  void leave_other_architectures_to_what_follows() {
+    constexpr uint32_t kTheirVerdict = 2;
+    code_[kTheirVerdict] = BPF_STMT(BPF_JMP | BPF_JA, size_ - kTheirVerdict - 1);
+    emit(BPF_STMT(BPF_LD | BPF_IMM, 0));  // As a filter begins.
+  }
+  [[nodiscard]] std::span<const sock_filter> rules() const { return {code_.data(), size_}; }
 
   // Returns what seccomp does. Without CAP_SYS_ADMIN it must first set no_new_privs.
   long install(uint32_t otherwise, unsigned flags) {

@@ -20,6 +20,7 @@
 #include "client/preload/nudges.h"
 #include "client/preload/placement.h"
 #include "client/preload/run_tie.h"
+#include "client/preload/sandbox.h"
 #include "client/preload/served_calls.h"
 #include "client/preload/small_process.h"
 #include "client/preload/zeroed_purges.h"
@@ -119,6 +120,7 @@ std::optional<long> serve(Attachment& attachment, SystemCall& call) {
   if (const std::optional<long> result = is_small ? serve_early_memory(call) : std::nullopt) return result;
   if (!is_small && !admit_new_code(call)) return -EPERM;
   if (is_from_loader(call)) return std::nullopt;
+  if (installs_filter(call)) return install_programs_filter(attachment, call);
   if (!heap_is_far) return handle_system_call(attachment, call);
 
   if (const std::optional<long> moved = early_memory.follow(attachment, call)) return moved;

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "client/os/fatal_calls.h"
+#include "client/os/seccomp.h"
 
 namespace farfence::client {
 namespace {
@@ -52,11 +53,14 @@ bool always_allows(const sock_fprog* filter, int number) {
   return action_for(filter, number) == SECCOMP_RET_ALLOW;
 }
 
+bool always_forbids(const sock_fprog* filter, int number) {
+  const uint32_t action = action_for(filter, number).value_or(SECCOMP_RET_ALLOW);
+  return action == SECCOMP_RET_ERRNO || raises_sigsys(action);
+}
+
 void note_fatal_calls(const sock_fprog* filter) {
   for (const int number : kDispensableCalls) {
-    const std::optional<uint32_t> action = action_for(filter, number);
-    if (action == SECCOMP_RET_KILL_PROCESS || action == SECCOMP_RET_KILL_THREAD || action == SECCOMP_RET_TRAP)
-      fatal_calls[number] = true;
+    if (raises_sigsys(action_for(filter, number).value_or(SECCOMP_RET_ALLOW))) fatal_calls[number] = true;
   }
 }
 

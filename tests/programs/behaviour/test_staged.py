@@ -71,14 +71,18 @@ def test_hints(case, make_cluster, tmp_path):
     assert_passes(start(cluster, f"Hints.{case}", tmp_path))
 
 
-@pytest.mark.skipif("Seccomp:\t0" not in Path("/proc/self/status").read_text(), reason="the next test shows this")
 def test_a_tracer_that_follows_threads_and_reads_their_buffers(cluster, tmp_path):
     assert_passes(start(cluster, "Traced.*", tmp_path, machine=STRACE))
 
 
-@pytest.mark.known_bug("traced-evictor-deadlock", shows="timed out", depends_on_timing=True)
 def test_such_a_tracer_under_a_foreign_filter(cluster, tmp_path):
-    assert_passes(start(cluster, "Traced.*", tmp_path, machine=faking(SWAPON) + STRACE), timeout=15)
+    assert_passes(start(cluster, "Traced.*", tmp_path, machine=faking(SWAPON) + STRACE))
+
+
+@pytest.mark.known_bug("traced-evictor-deadlock", shows="timed out", depends_on_timing=True)
+def test_such_a_tracer_with_a_filter_of_its_own(cluster, tmp_path):
+    tracer = [*STRACE, "--seccomp-bpf", "--trace=!swapon"]
+    assert_passes(start(cluster, "Traced.*", tmp_path, machine=tracer), timeout=15)
 
 
 def test_a_stopped_process_can_be_read(cluster, tmp_path):
