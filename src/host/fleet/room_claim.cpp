@@ -38,6 +38,25 @@ bool RoomClaim::widen() {
   return widened_ = !room_.is_too_much(room_.table().copies_wanted());
 }
 
+bool RoomClaim::ask_for_room(Wants& wants) {
+  std::optional<Request> request;
+  if (const std::lock_guard lock(room_.state_.mutex);
+      covered_ && widened_ && room_.table().thirds != 0 && !room_.state_.some_host_repairs()) {
+    Lack lack{wire::Need::second};
+    if (const auto roomy = domain_with_most_room(room_.state_.view, wire::kFullCeiling))
+      lack.other_domains.insert(*roomy);
+    request = {&wants, lack, static_cast<int>(extents_ * (kLeastCopies - lack.other_domains.size()))};
+  }
+  if (request) wants.count(request->lack, request->copies);
+  stop_asking();
+  asked_ = request;
+  return asked_.has_value();
+}
+
+void RoomClaim::stop_asking() {
+  if (const auto old = std::exchange(asked_, std::nullopt)) old->wants->count(old->lack, -old->copies);
+}
+
 bool RoomClaim::leaves_room_for_repair() const {
   if (covered_) return true;
   const std::lock_guard lock(room_.state_.mutex);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "host/fleet/host_room.h"
+#include "host/fleet/wants.h"
 
 namespace farfence::host {
 
@@ -11,19 +12,33 @@ class RoomClaim {
   // `run` may be null.
   RoomClaim(const HostRoom& room, SharedRoom run, Claim claim, size_t extents, size_t copies);
   RoomClaim(const RoomClaim&) = delete;
-  ~RoomClaim() { resize(0); }
+  ~RoomClaim() {
+    stop_asking();
+    resize(0);
+  }
 
   void resize(size_t extents);
   [[nodiscard]] Ceiling ceiling();
   // After a refusal. Whether the ceiling has risen: a covered claim goes on to the room that is kept for
   // repair, as extents would that had been committed when it was reserved.
   bool widen();
+  // After a refusal that `widen` cannot help. Whether it now asks third copies to make way for its first two.
+  // It does not while pages lack a second copy, since those come first.
+  bool ask_for_room(Wants& wants);
+  void stop_asking();
+  [[nodiscard]] wire::Need need() const { return asked_ ? asked_->lack.need : wire::Need::further; }
   // As of the last ceiling.
   [[nodiscard]] bool is_covered() const { return covered_; }
   // Once its copies are placed.
   [[nodiscard]] bool leaves_room_for_repair() const;
 
  private:
+  struct Request {
+    Wants* wants;
+    Lack lack;
+    int copies;
+  };
+
   // These need the fleet's lock.
   void seek_cover();
   [[nodiscard]] FleetTable table_without_own_part() const;
@@ -36,6 +51,7 @@ class RoomClaim {
   size_t copies_;
   bool covered_ = false;
   bool widened_ = false;
+  std::optional<Request> asked_;
 };
 
 }  // namespace farfence::host

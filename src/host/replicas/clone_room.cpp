@@ -83,8 +83,8 @@ std::optional<Refusal> CloneRoom::step(Instant now) {
   }
   const bool all_accounted_for =
       awaited_ == Health::down && std::ranges::count(fleet_.view(), Health::silent, &DonorView::health) == 0;
-  if (all_accounted_for || !patient) return Refusal::capacity;
-  asked_at_ = now;
+  if (!patient || (all_accounted_for && !claim_.ask_for_room(fleet_.wants))) return Refusal::capacity;
+  asked_at_ = all_accounted_for ? now + Commitment::kRestWhileDonorsGrow : now;
   awaited_ = Health::down;
   return std::nullopt;
 }
@@ -130,6 +130,7 @@ bool CloneRoom::plan_with(Margin margin, const Pairs& crowded) {
       if (is_first) preferred = fleet_.placer.preferred_by(group);
       if (is_first && preferred && margin == Margin::ample) preferred->clear();
       PlacementRequest request{.ceiling = aim, .holders = barred, .preferred = preferred};
+      request.need = claim_.need();
       for (const DonorIndex donor : donors) {
         if (donor != donors[side]) request.other_domains.push_back(fleet[donor].domain);
       }

@@ -69,6 +69,7 @@ std::optional<Refusal> Commitment::judge(Budget& budget, Instant now) {
     if (heard_all && !widened) {
       if (do_without_third(is_final)) return std::nullopt;
       if (is_final) return refusal;
+      if (is_owed) claim_.ask_for_room(fleet_.wants);
     }
     refused_at_ = informed_ && is_owed && !widened ? now + kRestWhileDonorsGrow : now;
     informed_ = widened;
@@ -142,7 +143,8 @@ std::optional<Refusal> Commitment::place_missing(Budget& budget, Instant now) {
     }
     for (Copies copies = map_.copies(extent); map_.domains_of(copies) < copies_;
          copies = map_.copies(extent)) {
-      const Refusal refusal = grants_.add_copy(extent, copies, ceiling, now);
+      const wire::Need need = copies.size() < kLeastCopies ? claim_.need() : wire::Need::further;
+      const Refusal refusal = grants_.place(extent, copies, {.ceiling = ceiling, .need = need}, now);
       if (refusal != Refusal::none) return refusal;
     }
     replace_late_grant(extent, ceiling, now);

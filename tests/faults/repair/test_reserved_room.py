@@ -5,6 +5,7 @@ import sys
 
 import pytest
 
+from actors import Service
 from local_cluster import MiB, execute
 from repair.test_room_for_repair import await_down
 from runs import ask, next_line
@@ -77,6 +78,20 @@ def test_room_reserved_with_three_copies_is_granted_with_two_until_a_third_fits(
     rig.await_problem("THIRD_COPY_MISSING")
     rig.start_node("donor1", empty=True)
     rig.wait_for(lambda status: rig.entry(status, "donor1").get("committed_bytes", 0) >= PIECES * 4 * MiB)
+
+
+@pytest.mark.parametrize("step", ["take 64", "child"])
+def test_third_copies_give_way_to_reserved_room(make_rig, step):
+    """Every extent needs a place outside x, and the other run's take two each."""
+    rig = make_rig(donors=7, donor_mib=256, domains="abcdxxx", unbacked=True)
+    service = Service(rig, "service", "fill 24", reserve_room="104M", limit="4M")
+    other = Service(rig, "other", "map 240", copies=3, limit="4M")
+    rig.cli("drain", "donor3")
+    rig.kill("donor0")
+    rig.wait_for(lambda status: status["single_copy_bytes"] == status["missing_third_bytes"] == 0 and
+                 rig.entry(status, "donor1").get("committed_bytes", 0) >= 240 * MiB)
+    assert service.ask(step) == 0, "it was refused its reserved room"
+    other.do("read 0 16")
 
 
 @pytest.mark.at_once

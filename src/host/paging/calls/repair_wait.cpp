@@ -47,7 +47,10 @@ std::optional<Refusal> RepairWait::await_copies_and_room(Instant now) {
     if (!verdict) return std::nullopt;
     room_.reset();
     claim_.resize(0);
-    if (verdict != Refusal::none) return verdict;
+    if (verdict != Refusal::none) {
+      claim_.stop_asking();
+      return verdict;
+    }
     renew_hope(now);
   }
   standstill_.step(now);

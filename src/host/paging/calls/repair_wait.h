@@ -35,7 +35,9 @@ class RepairWait {
   // It is empty while neither a snapshot nor a move needs it.
   RoomClaim& claim() { return claim_; }
   void on_end_of_snapshot() {
-    if (!room_) claim_.resize(0);
+    if (room_) return;
+    claim_.stop_asking();
+    claim_.resize(0);
   }
   // These two have the next steps move copies.
   void avoid_crowded_donors(Instant now);
