@@ -108,8 +108,8 @@ no order or call meets a discarded page that is not yet listed. The frames stay 
 A trial goes there and back on the donor's bulk port. Quick answers to two messages of four pages end it. Otherwise it runs for up to 250 ms, while a healthy donor, the
 *witness*, does the same. A fault of the host's own slows the witness too, or makes every donor mute.
 
-- A donor is late if it has no prompt answer after 125 ms and five messages, while its witness has three. An extent that needs a write then gets a copy elsewhere, but nothing is copied yet. A donor whose requests wait unread is never late.
-- A donor is slow after eight trials in which its witness took under 1 ms for a page. At most half of the donors are called slow.
+- A donor is late if it has no prompt answer after 125 ms and five messages, while its witness has three. An extent that needs a write then gets a copy elsewhere, but nothing is copied yet. A donor whose requests wait unread is late only after half a second.
+- A donor is slow after eight trials in which its witness took under 1 ms for a page. Over half of the donors are called slow only if the rest have room in two domains.
 - A donor is mute after two trials. That takes six seconds if its witness is not quick, or few healthy donors would remain. If no witness answers, it stays up for 30 s more.
 - A donor is out of memory if it refuses a write to a granted copy, or says that its tmpfs cannot hold what it has granted.
 
@@ -198,7 +198,7 @@ The number is a term of the run, and commitment, writes, repair, moves, frees, `
 
 - A **mute** donor answers no trial, bulk read or write. It counts as silent, and then as down.
 - A **slow** donor's link takes over 1 ms for a page, or loses the pages. Its copies move off, and it is the last resort.
-- A **lossy** donor passes trials, but loses a write, grant or sync three times, both before and after one. Unless most donors lose work, it is then late for 0.5 s.
+- A **lossy** donor passes trials, but loses a write, grant or sync three times, both before and after one. Unless most donors lose work and the rest could not take it, it is then late for 0.5 s.
   That time doubles with each lapse within a minute of the last, up to 16 s. From the third it is treated like a slow one.
   A socket that gets no answers from a donor that answers others, or its heartbeats, also changes its port, since networks choose a link by that.
 - So is a **restarting** donor, which has started four times without the host's extents all being safe in between. It is trusted again once it has run for twice its last life.

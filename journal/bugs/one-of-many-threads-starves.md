@@ -20,4 +20,14 @@ A thread that came back for one page kept its turn for 16 faults, though it had 
 A later trace of every fault, on a busy machine, showed the threads served in turn. Once its four neighbours were running, the program got about 300 frames a second, which is near its share of the link. About 260 faults were waiting,
 so a fair wait is 0.9 s. No order of the queue can keep that under a second: it would take more of the link. The test failed in 10 of 12 runs there.
 
+More of the link was tried too: a job whose oldest fault had waited 200 ms for a frame got twice a job's weight for its write-back. It made no clear difference on four busy cores, and was not kept.
+
+| Longest access, s | As it is | With that weight |
+|---|--:|--:|
+| The test, five runs | 0.40-0.47 | 0.37-0.50 |
+| At 100 Mbit/s, three runs | 0.70-1.22 | 0.61-1.18 |
+| With 1,000 threads, three runs | 3.9, and two runs gave no figure | 3.4-4.1 |
+
+With 1,000 threads, about 600 faults waited and 400-1,200 were served in a second. The oldest had waited 1 to 2.7 s, which is about twice what a plain queue would give. Some thread had right of way throughout, which may explain that.
+
 **Test.** `test_each_of_many_threads_gets_its_turn_in_a_small_cache_on_a_slow_link` in `tests/faults/hosts/test_unrelated_stalls.py`, expected to fail.

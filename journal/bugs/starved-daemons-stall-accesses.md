@@ -14,5 +14,17 @@
 | A quota of 10% of a core for all its daemons | 0.50 |
 | A quota of 3% | 1.30 |
 
+**The ailing donor is not the cause.** Later runs under the quota of 3%, on a busy machine, gave these:
+
+| | Longest access, s | Runs |
+|---|--:|--:|
+| Beside a firewalled donor | 0.7-4.1 | 17 |
+| With no fault at all | 1.7-4.0 | 5 |
+| Firewalled, and no daemon polls | 0.9-4.1 | 6 |
+| Firewalled, and all threads have nice 0 | 1.3-2.6 | 6 |
+
+Idle, the five daemons used 136-141 ms of processor time in 4 s, and the quota gives them 120. Most of that is the donors' main and control threads, which wake by the clock.
+So no rule about donors can pass the test. Fewer wake-ups were not tried: they would only lower the quota at which the bound is missed.
+
 **Test.** `test_no_access_waits_a_second_beside_a_firewalled_donor` in `tests/faults/donors/test_short_of_cores.py`, an expected failure. It uses the quota of 3%, which takes nothing from other tests.
 A quota holds up every thread alike, so it shows the missed bound, and not that cause. Better priorities alone would not make it pass.

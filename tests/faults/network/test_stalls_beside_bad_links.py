@@ -34,7 +34,6 @@ def behind_slow_link(rig, donors):
     return rules("output", f"ip daddr {{ {addresses} }} ip saddr != {{ {addresses} }} meta priority set {0x10001}")
 
 
-@pytest.mark.known_bug("ailing-donor-is-gone-around-late", **shows_a_stall)
 def test_a_whole_rack_is_firewalled(make_rig):
     set_mtu(1500)
     rig = make_rig(donors=39, domains="abc" * 13, donor_mib=48, cache="128M")
@@ -43,7 +42,6 @@ def test_a_whole_rack_is_firewalled(make_rig):
         assert_no_stall(writers, 7)
 
 
-@pytest.mark.known_bug("ailing-donor-is-gone-around-late", **shows_a_stall)
 def test_a_donors_link_falls_to_2_mbit(make_rig):
     set_mtu(1500)
     rig = make_rig(donors=9, domains="abc" * 3, donor_mib=128, cache="128M", link=None, latency=None)
@@ -56,7 +54,6 @@ def test_a_donors_link_falls_to_2_mbit(make_rig):
         rig.await_health()
 
 
-@pytest.mark.known_bug("ailing-donor-is-gone-around-late", **shows_a_stall)
 def test_a_donors_answers_come_later_and_later(own_network, make_cluster):
     rig = make_cluster(TunnelledRig, donors=9, domains="abc" * 3, donor_mib=128, donor_mbit=1000, delay_us=20)
     service = Actor(rig, "service", "fill 32", "read", "read", "thread; repeat; read-any; sleep 300", reserve="4M",
@@ -68,7 +65,6 @@ def test_a_donors_answers_come_later_and_later(own_network, make_cluster):
     assert_no_stall([service], 5)
 
 
-@pytest.mark.known_bug("slow-majority-is-never-gone-around", **shows_a_stall)
 def test_a_rack_that_has_most_of_the_donors_stays_slow(make_rig):
     rig = make_rig(donors=5, domains="aaabc", cache="128M", link=None, latency=None)
     writers = start_writers(rig, 16) + start_writers(rig, 16)

@@ -212,6 +212,10 @@ Instant Loader::retry(Page page, Load& load, Reads& reads, Instant now) {
     // mark.
     reads.add(copy.ref, page, /*unmarked=*/load.attempts / order.size() % 2 == 1);
   }
+  // After several cuts, the only copies that have the page may have made way for others.
+  if (load.attempts >= order.size()) {
+    for (const Copy& spare : context_.map.spares(extent_of(page))) reads.add(spare.ref, page);
+  }
   load.donor = copy.donor();
   if (load.asked_at == kNever) {
     load.asked_at = now;
