@@ -15,6 +15,7 @@ Once the program's own threads have stopped, the tracing thread ends, and the ke
 
 Our first version ended whenever an assistant did, and a stop in a read of 64 MiB took up to 8 s. It now took at most 2.8 s in 24 tries, four at a time on four busy cores.
 The reader still spins until its call ends, since the kernel does not let it sleep. A thread that takes our threads' name runs on meanwhile too, but a process can already continue itself with a timer.
+A signal or an `exec` ends the tracing. A daemon under a seccomp filter does not trace, since the filter might kill it for that.
 
 **Still open** for a freezer, Landlock and `gdb -p`, whose hold on a thread no tracer of ours can lift, in two cases:
 

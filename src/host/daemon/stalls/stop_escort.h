@@ -26,7 +26,8 @@ class StopEscort {
     const std::string status = fmt::format("/proc/{}/task/{}/status", pid, evictor_tid);
     if (word_in(status, "State:") != "T") return;
     const uint64_t sleeps = number_in(status, "voluntary_ctxt_switches:");
-    if (std::exchange(sleeps_, sleeps) == sleeps) return;
+    const bool may_die_of_tracing = word_in("/proc/self/status", "Seccomp:") == "2";
+    if (std::exchange(sleeps_, sleeps) == sleeps || may_die_of_tracing) return;
     tracer_ = std::make_shared<SideThread>([pid, caller = gettid()] {
       while (gettid() != caller && continue_evicting_threads(pid) && are_tracees_running())
         std::this_thread::sleep_for(kBetweenLooks);
@@ -52,17 +53,21 @@ class StopEscort {
     }
     if (!is_needed) return false;
     for (const int tid : stopped) {
-      if (ptrace(PTRACE_SEIZE, tid, nullptr, nullptr) == 0) ptrace(PTRACE_CONT, tid, nullptr, nullptr);
+      if (ptrace(PTRACE_SEIZE, tid, nullptr, long{PTRACE_O_TRACEEXEC}) == 0)
+        ptrace(PTRACE_CONT, tid, nullptr, nullptr);
     }
     return true;
   }
 
-  // Assistants come and go. A tracee halts for its tracer when its process is continued.
+  // Assistants come and go. A tracee halts for its tracer at a signal or an `exec`, or when its process is
+  // continued. To take that report would discard the signal.
   static bool are_tracees_running() {
-    for (int status = 0;;) {
-      const int tracee = waitpid(-1, &status, WNOHANG | __WALL | __WNOTHREAD);
-      if (tracee <= 0 || WIFSTOPPED(status)) return tracee == 0;
+    constexpr int kOwnTracees = WNOHANG | __WALL | __WNOTHREAD;
+    for (siginfo_t report{}; waitid(P_ALL, 0, &report, WEXITED | WNOWAIT | kOwnTracees) == 0; report = {}) {
+      if (report.si_pid == 0 || report.si_code == CLD_TRAPPED) return report.si_pid == 0;
+      waitpid(report.si_pid, nullptr, kOwnTracees);
     }
+    return false;
   }
 
   std::shared_ptr<SideThread> tracer_;
