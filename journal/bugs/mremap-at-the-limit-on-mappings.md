@@ -35,3 +35,4 @@ A fix would have to keep mappings for the move, make it one call, or hold those 
 The loader's `mmap` could be made to wait, but its `mprotect`, which also splits mappings, is an inline call like any other.
 
 **Tests.** `RefusedMremap.*` and `RefusedMmap.*`. Linux 6.12 was read, not run.
+The limit shows in `test_a_move_that_runs_out_of_mappings_keeps_its_destination`, in `tests/programs/behaviour/test_refused_layouts.py`, which is expected to fail.

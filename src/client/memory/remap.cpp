@@ -96,8 +96,17 @@ long MemoryCalls::remap_foreign(const Span& from, const Span& to, int flags) {
   // The whole destination is given up, so the source must have no gap, which Linux would skip.
   if (sys(SYS_msync, from.address, std::min(from.bytes, to.bytes), MS_ASYNC) < 0) return -EFAULT;
   if ((flags & MREMAP_FIXED) != 0) return move_local_mapping(from, to, flags);
-  // To the kernel the pages above are taken, so it moves the mapping out of the arena or refuses.
-  return sys(SYS_mremap, from.address, from.bytes, to.bytes, flags, 0);
+  const auto resize = [&] { return sys(SYS_mremap, from.address, from.bytes, to.bytes, flags, 0); };
+  // To the kernel the pages above are taken, so it moves the mapping out of the arena if it may.
+  const Span growth = span_of(from.end(), to.bytes - from.bytes);
+  if (flags != 0 || !growth.wholly_inside() || !arena_.regions().all_free(growth.inside)) return resize();
+  if (!SpareMappings::suffice()) return -ENOMEM;
+  const Hold hold = arena_.hold_access(growth.inside);
+  arena_.cede(growth.inside);
+  arena_.on_pages(SYS_munmap, growth.inside);
+  const long result = resize();
+  if (result < 0) unmap_inside(growth.inside);
+  return result;
 }
 
 long MemoryCalls::remap_far(const Span& from, const Span& to, int flags, Usage usage) {

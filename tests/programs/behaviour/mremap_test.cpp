@@ -427,6 +427,21 @@ Bytes file_mapped_into_reservation(Version version) {
   return block;
 }
 
+TEST(FileInAReservation, GrowsInPlaceOrLeavesThePagesAboveUsable) {
+  const Bytes file = file_mapped_into_reservation(1);
+  const Bytes above = file.subspan(kMiB);
+  const auto grow = [&] { return mremap(file.data(), kMiB, file.size(), 0); };
+  unmap(above);
+  ASSERT_EQ(grow(), file.data());
+  EXPECT_HOLDS(file, 1);
+  unmap(above);
+  protect(pages(file, 1), PROT_NONE);
+  EXPECT_FAILS(grow(), EFAULT);
+  map_over(above);
+  fill(above, 2);
+  expect_paged(above, 2);
+}
+
 TEST(FileUnderALimit, OutlivesARefusedMmap) {
   if (!runs_far()) return;
   const Bytes file = file_mapped_into_reservation(1);
