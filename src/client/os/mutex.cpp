@@ -24,6 +24,12 @@ void admit_unhandled(uint64_t mask) {
   change_signal_mask(SIG_SETMASK, change_signal_mask(SIG_SETMASK, mask | ~unhandled));
 }
 
+// As much as a thread uses before it is killable again.
+[[gnu::noinline]] void touch_stack() {
+  std::array<volatile char, 512> room;
+  room.front() = 0;
+}
+
 }  // namespace
 
 uint64_t unhandled_requests_to_end() {
@@ -40,6 +46,8 @@ bool Mutex::try_to_take() {
 }
 
 void Mutex::take() {
+  const bool may_fault = may_wait_for_stack();
+  if (may_fault) touch_stack();
   const uint64_t mask = change_signal_mask(SIG_BLOCK, ~harmless_signals());
   bool taken = try_to_take();
   if (!taken) {
@@ -47,6 +55,7 @@ void Mutex::take() {
   }
   if (!taken) wait_for_turn(mask, __rdtsc());
   holders_mask_ = mask;
+  if (may_fault) stay_killable();
   if (is_on_offer_ != 0) publish(is_on_offer_, 0);
 }
 

@@ -19,6 +19,9 @@ inline constinit MaskTranslation to_programs_mask = nullptr;
 // meanwhile.
 using SignalChoice = uint64_t (*)();
 inline constinit SignalChoice harmless_signals = [] { return uint64_t{0}; };
+// Whether the calling thread's own stack may fault, and it is to stay killable for that.
+using StackTest = bool (*)();
+inline constinit StackTest may_wait_for_stack = [] { return false; };
 
 // Its holder runs no signal handler, so that what it guards is as atomic to the program as a system call:
 // a handler may call mmap or fork, or jump away.

@@ -105,16 +105,28 @@ bool is_stopped(long child) {
   return status.si_pid != 0;
 }
 
+// The child's first calls may wait for a supervisor too. The hold is by then only for the daemon's death.
+void end_hold_if_child_is_known(HostLink& host, const Birth& birth) {
+  channel::Channel& channel = host.evictor.channel();
+  if (!channel.holds.awaited || host.call(channel::Call::fork_confirm) != FARFENCE_OK ||
+      channel.mailbox.value != ~birth.ticket)
+    return;
+  channel.holds.forking = false;
+  Hold::wake_waiters(host.evictor);
+}
+
 // Returns whether the child needs another snapshot.
 //
 // If the job was stopped and continued while clone waited for the daemon, Linux has given the child only the
 // first signal. A stop that is still meant would have reached the parent by its second look.
 bool await_attempt(HostLink& host, long child, const Birth& birth) {
-  for (int looks_stopped = 0; birth.state == Birth::under_way;) {
+  constexpr int kLooksInASecond = 10;
+  for (int looks = 0, looks_stopped = 0; birth.state == Birth::under_way;) {
     if (sleep_while(birth.state, Birth::under_way, &kPatience)) continue;
     if (has_ended(child)) return false;
     looks_stopped = is_stopped(child) ? looks_stopped + 1 : 0;
     if (looks_stopped > 1) sys(SYS_kill, child, SIGCONT);
+    if (has_own_supervisor && ++looks >= kLooksInASecond) end_hold_if_child_is_known(host, birth);
     host.mutex.admit_unhandled_signals();
   }
   return birth.state == Birth::needs_snapshot;

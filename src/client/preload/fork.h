@@ -17,7 +17,8 @@
 // are up, and the child alone waits for the repair.
 //
 // If the program supervises its own system calls, step 3 may wait for a thread that writes. So writes pass
-// the hold while the daemon has the first snapshot, and knows that the kernel has yet to fork.
+// the hold while the daemon has the first snapshot, and knows that the kernel has yet to fork. If
+// step 4 then takes a second, the hold ends early, and the fork can no longer be resumed.
 //
 // The real fork is never repeated. A child that cannot be served is killed, and fork returns its pid.
 //

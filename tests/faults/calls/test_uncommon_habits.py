@@ -35,7 +35,6 @@ def test_a_program_stops_though_a_thread_is_reading_into_far_memory(make_rig):
         os.kill(job.pid, signal.SIGCONT)
 
 
-@pytest.mark.known_bug("sigterm-waits-on-a-far-stack", shows="outlive SIGTERM", depends_on_timing=True)
 def test_sigterm_ends_a_process_whose_memory_call_waits_for_its_far_stack(rig):
     """Each has another part of its stack in the cache, so that some first miss it inside the call."""
     programs = [rig.start([HABITS, "map-on-a-far-stack", cached], attach="late")
@@ -62,10 +61,19 @@ def test_a_child_lives_though_its_fork_waits_long_for_a_supervisor(rig, restarts
     assert program.returncode == 0
 
 
-@pytest.mark.parametrize("commit", [
-    "map", pytest.param("touch", marks=pytest.mark.known_bug("fork-hangs-under-own-supervisor", shows="it hangs"))])
-def test_a_fork_ends_though_a_supervising_thread_writes_to_far_memory(rig, commit):
-    program = rig.start([HABITS, "fork-under-own-supervisor"], attach="late", commit=commit)
+@pytest.mark.known_bug("fork-hangs-under-own-supervisor", shows="it hangs")
+def test_a_fork_ends_though_its_supervisor_writes_after_a_restart(rig):
+    program = rig.start([HABITS, "fork-under-slow-supervisor"], attach="late")
+    await_ok(program, "the fork")
+    rig.restart("host0")
+    tell(program, "log this")
+    assert holds_within(6, lambda: program.poll() is not None), "it hangs"
+
+
+@pytest.mark.parametrize("commit, kind", [("map", "own"), ("touch", "own"), ("map", "wordy")])
+def test_a_fork_ends_though_a_supervising_thread_writes_to_far_memory(rig, commit, kind):
+    """A wordy one takes a new page for the call by which the child starts its evictor."""
+    program = rig.start([HABITS, f"fork-under-{kind}-supervisor"], attach="late", commit=commit)
     assert holds_within(6, lambda: program.poll() is not None), "it hangs"
     assert program.returncode == 0
 

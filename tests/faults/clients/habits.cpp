@@ -25,9 +25,9 @@ char* far_memory() {
   return static_cast<char*>(place);
 }
 
-bool await_input() {
+char await_input() {
   char byte = 0;
-  return write(STDOUT_FILENO, "ok\n", 3) > 0 && read(STDIN_FILENO, &byte, 1) > 0;
+  return write(STDOUT_FILENO, "ok\n", 3) > 0 && read(STDIN_FILENO, &byte, 1) > 0 ? byte : '\0';
 }
 
 void write_for_ever(volatile char* memory) {
@@ -46,30 +46,31 @@ int listen_for_clones() {
   return static_cast<int>(listener);
 }
 
-// The supervisor is a thread, which logs each call in far memory before it allows it. If it `asks`, it first
-// waits for a line of input, while another thread writes.
-void fork_under_own_supervisor(bool asks) {
+// The supervisor is a thread, which logs each call in far memory before it allows it. If it `asks`, it then
+// waits for a line of input, while another thread writes. It logs that too, unless it is empty.
+void fork_under_own_supervisor(bool asks, size_t gap = 0) {
   if (asks) std::thread(write_for_ever, far_memory()).detach();
   static std::atomic<int> listener = -1;
-  std::thread([asks, log = far_memory()]() mutable {
+  char* const first_entry = far_memory();
+  std::thread([asks, gap, log = first_entry]() mutable {
     listener.wait(-1);
     for (seccomp_notif call{};; call = {}) {
       if (ioctl(listener, SECCOMP_IOCTL_NOTIF_RECV, &call) != 0) continue;
-      log = static_cast<char*>(mempcpy(log, &call, sizeof call));
-      if (asks) await_input();
+      log = static_cast<char*>(mempcpy(log, &call, sizeof call)) + gap;
+      if (asks && await_input() > '\n') log[kFarBytes / 2] = 1;
       seccomp_notif_resp consent{.id = call.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
       ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &consent);
     }
   }).detach();
   listener = listen_for_clones();
   listener.notify_one();
-  if (fork() == 0) _exit(0);
+  if (fork() == 0) _exit(reinterpret_cast<seccomp_notif*>(first_entry)->data.nr == SYS_clone ? 0 : 1);
   int status = 0;
   if (wait(&status) < 0 || status != 0) std::abort();
 }
 
 void map_at_input() {
-  if (await_input()) far_memory();
+  if (await_input() != 0) far_memory();
 }
 
 // The coroutine's stack has only so many bytes before a page that it has never touched.
@@ -88,6 +89,8 @@ int main(int count, char** words) {
   const std::string_view habit = count > 1 ? words[1] : "";
   if (habit == "fork-under-own-supervisor") {
     fork_under_own_supervisor(/*asks=*/false);
+  } else if (habit == "fork-under-wordy-supervisor") {
+    fork_under_own_supervisor(/*asks=*/false, /*gap=*/1 << 20);
   } else if (habit == "fork-under-slow-supervisor") {
     fork_under_own_supervisor(/*asks=*/true);
   } else if (habit == "map-on-a-far-stack" && count == 3) {

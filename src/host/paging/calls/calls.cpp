@@ -55,6 +55,7 @@ void Calls::accept() {
 }
 
 Instant Calls::step(Outgoing& outgoing, Instant now) {
+  if (snapshot_ && snapshot_->is_outgrown()) snapshot_.reset();
   if (now - looked_at_ > kLongestBetweenLooks) {
     fork_waits_since_ = kNever;
     if (!snapshot_ && !(call_ && call_->begun)) repair_wait_.reset();
@@ -98,7 +99,8 @@ bool Calls::holds_orders() const {
 }
 
 bool Calls::is_taking_room() const {
-  return (call_ && call_->kind == Kind::commit) || (snapshot_ && !snapshot_->awaits_repair());
+  const bool fork_yields = context_.fork == ForkStage::frozen && context_.channel.holds.fork_yields;
+  return (call_ && call_->kind == Kind::commit) || (snapshot_ && !snapshot_->awaits_repair() && !fork_yields);
 }
 
 Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
@@ -138,6 +140,7 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
       return await_copies(call, now);
     case Kind::fork_confirm:
       if (context_.fork == ForkStage::frozen) call.value = snapshot_->ticket();
+      if (context_.fork == ForkStage::handed_over) call.value = ~snapshot_->ticket();
       return Refusal::none;
     case Kind::fork_end:
       context_.sole_copy_under_fork = false;

@@ -227,6 +227,13 @@ void Snapshot::on_grant_reply(const wire::Header& header, wire::Reader reader) {
 
 std::optional<Inheritance> Snapshot::hand_over() {
   if (stage_ != ForkStage::frozen) return std::nullopt;
+  const auto has_no_clone = [&](Extent extent) {
+    return context_.map.committed(extent) && !child_.replicas->map.committed(extent);
+  };
+  if (context_.channel.commits_on_touch && std::ranges::any_of(context_.map.open_extents(), has_no_clone)) {
+    stage_ = ForkStage::none;
+    return std::nullopt;
+  }
   Inheritance inheritance{.record = {.replicas = std::move(child_.replicas), .ticket = child_.ticket}};
   inheritance.on_touch.assign(context_.channel.on_touch.words.begin(), context_.channel.on_touch.words.end());
   for (Extent extent = 0; (extent = context_.next_occupied(extent, kArenaExtents)) < kArenaExtents;

@@ -46,6 +46,9 @@ class Snapshot {
   // Call after every event, and again within a millisecond or so, until it gives the verdict.
   std::optional<channel::Refusal> step(Outgoing& outgoing, Budget& budget, Instant now);
   [[nodiscard]] bool awaits_repair() const { return stage_ == ForkStage::repairing; }
+  // A write that passed the fork's hold has taken an extent that has no clone. The child needs another
+  // snapshot.
+  [[nodiscard]] bool is_outgrown() const { return stage_ == ForkStage::none; }
   void on_grant_reply(const wire::Header& header, wire::Reader reader);
   [[nodiscard]] uint64_t ticket() const { return child_.ticket; }
 

@@ -29,7 +29,7 @@ constexpr Duration kPatienceWithFork = 20ms;  // Writes that pass it come no fas
 // this stage. So such a write comes before the fork, and the child has it too.
 bool may_pass_fork(const Context& context, const Fault& fault) {
   return (fault.write || fault.protection) && context.fork == ForkStage::frozen &&
-         context.channel.holds.fork_yields && context.has_room(fault.page) &&
+         context.channel.holds.fork_yields && !context.replicas.is_shared(extent_of(fault.page)) &&
          context.table.held() < context.frames.allowance() + kForkOverdraft / 2;
 }
 
