@@ -37,9 +37,9 @@ Jobs in a full cgroup now give way as they do to a new reservation, with one fau
 A fault that has no frame is now never put off.
 
 A look first took every frame in use for filled. But zeros are filled up to 16 MiB ahead, and those frames were then promised again. Under load, two tests were killed. Only mapped pages count now.
-It also kept no room for the outbox of a process that was just attaching. We took that for the cause of [a rare kill](bugs/first-local-memory-overfills-a-cgroup.md), but it still happens.
+It also kept no room for the outbox of a process that was just attaching. We took that for the cause of [a rare kill](bugs/dropped-reservation-overfills-a-cgroup.md), but that had two others.
 
-A model then found that a restart dropped a reservation that was using the third quarter of the margin. A new daemon now takes every reservation for one that was kept, and asks the kernel how much of each outbox has memory.
+A model then found that a restart dropped a reservation that was using the third quarter of the margin. A new daemon now takes every reservation for one that was kept.
 
 Five older tests relied on a reservation being admitted that could not fit beside its cgroup's local memory. Their cgroup now has room for it, and still none to spare.
 

@@ -78,13 +78,13 @@ void Account::report(const FrameUsage& usage) {
   member_.notice.mapped.store(usage.mapped, std::memory_order_relaxed);
   member_.notice.stuck.store(usage.stuck, std::memory_order_relaxed);
   member_.notice.in_outbox.store(usage.in_outbox, std::memory_order_relaxed);
+  member_.notice.outbox_slots.store(usage.outbox_slots, std::memory_order_relaxed);
   gauge_.set_written(usage.written);
   total_admitted_.store(usage.total_admitted, std::memory_order_relaxed);
   total_written_.store(usage.total_written, std::memory_order_relaxed);
   total_misses_.store(usage.total_misses, std::memory_order_relaxed);
   total_stall_.store(usage.total_stall, std::memory_order_relaxed);
   if (usage.locked < member_.record->locked) member_.record->locked = usage.locked;
-  if (usage.in_outbox > fullest_outbox_) fullest_outbox_ = usage.in_outbox;
 
   constexpr uint64_t kGrowthWorthReporting = 1024;
   if (usage.total_admitted - reported_growth_ >= kGrowthWorthReporting) {

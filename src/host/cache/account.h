@@ -63,7 +63,6 @@ class Account final : public FrameAccount {
 
   // Its inherited pages, less those that it has replaced or written since. Needs the ledger's lock.
   [[nodiscard]] uint64_t pages_shared() const;
-  [[nodiscard]] uint64_t fullest_outbox() const { return fullest_outbox_; }
 
   struct Stalls {
     uint64_t misses = 0;
@@ -94,7 +93,6 @@ class Account final : public FrameAccount {
   const PagePolicy* policy_ = nullptr;
   uint64_t queued_ = 0;  // Admissions that the shared queue knows of.
   uint64_t reported_growth_ = 0;
-  std::atomic<uint64_t> fullest_outbox_;
   std::atomic<uint64_t> total_admitted_;
   std::atomic<uint64_t> total_written_;
   std::atomic<uint64_t> total_misses_;

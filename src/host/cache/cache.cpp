@@ -84,7 +84,9 @@ class OpenRun final : public CacheRun {
       holding.valued += std::min(member.valued, member.earned);
       holding.pins += std::min(member.pins, member.notice.held.load());
       holding.free_to_copy += member.free_to_copy;
-      holding.outboxes += account->fullest_outbox();
+      holding.unmapped += minus_or_zero(member.notice.held, member.notice.mapped + member.notice.in_outbox);
+      holding.in_outboxes += member.notice.in_outbox;
+      holding.outboxes += member.notice.outbox_slots;
       holding.headroom_wanted +=
           run_.is_relative(member) ? member.demand + member.shared() : with_slack(member.pins);
       if (member.allowance > largest) holding.scanning = member.scanning;

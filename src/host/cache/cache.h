@@ -86,13 +86,15 @@ class CacheRun {
   struct Holding {
     uint64_t held = 0;
     uint64_t inherited = 0;  // Of those held: about as many as its children still share with a parent.
+    uint64_t unmapped = 0;  // Of those held: pages that are being fetched or removed, and may take no memory.
+    uint64_t in_outboxes = 0;  // Of those held.
     uint64_t allowance = 0;
     uint64_t empty = 0;            // Of that: the frames in which no page of its own is mapped.
     uint64_t valued = 0;           // The pages that may be used again.
     uint64_t pins = 0;             // Others, which it has lately found unable to leave.
     uint64_t proven = 0;           // For a job: what it may have at a service's cost.
     uint64_t free_to_copy = 0;     // By parents, unseen.
-    uint64_t outboxes = 0;         // The slots that have been used, and so take memory.
+    uint64_t outboxes = 0;         // The slots that take memory, full or not.
     uint64_t reserved = 0;         // With eviction's slack.
     uint64_t promised = 0;         // Its reservation, with what it has asked for or is owed.
     uint64_t headroom = 0;         // As stated, like the limit.

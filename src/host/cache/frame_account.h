@@ -15,6 +15,7 @@ struct FrameUsage {
   uint64_t mapped = 0;
   uint64_t stuck = 0;           // Mapped, and found unable to leave.
   uint64_t in_outbox = 0;       // Being written back, which takes no help from the process.
+  uint64_t outbox_slots = 0;    // Those that take memory, full or not.
   uint64_t locked = 0;          // By the word of the process, which counts only when it falls.
   uint64_t total_written = 0;   // First writes to pages that were protected.
   uint64_t written = 0;         // Pages that hold something, here or on donors.

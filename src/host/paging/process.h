@@ -82,6 +82,8 @@ class Surroundings {
   [[nodiscard]] virtual bool has_ends_to_tend() const { return false; }
   // As the kernel counts them, with its copies on write.
   [[nodiscard]] virtual uint64_t page_faults() const { return 0; }
+  // These slots hold nothing.
+  virtual void free_outbox_memory(uint32_t /*first_slot*/, uint32_t /*slots*/) {}
   // The daemon is about to end, and waits only for the children that it already expects.
   [[nodiscard]] virtual bool is_stopping() const { return false; }
   virtual Result<ChildRecord> expect_child() = 0;

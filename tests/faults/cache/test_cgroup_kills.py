@@ -75,7 +75,6 @@ def test_many_workers_that_each_rewrite_a_small_heap(make_cgroup, make_rig):
     assert_no_kill(cgroup, parent, "repeat 40; sleep 100000; child; write", seconds=1)
 
 
-@pytest.mark.known_bug("first-local-memory-overfills-a-cgroup", **shows_a_kill)
 def test_a_reservation_that_does_not_fit_beside_the_first_local_memory(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="256M"), make_cgroup(64)
     service = Actor(rig, "service", cgroup=cgroup, reserve="53M", attach="late")

@@ -8,7 +8,7 @@ from actors import ACTOR, Actor, Service
 from cache.test_live_settings import set_host
 from fleets import holds_within, problems
 from local_cluster import execute, wait_until
-from runs import ask, tell, terms_of
+from runs import ask, restart_host, tell, terms_of
 from stores.test_competing_for_memory import inside
 from tenants import assert_comes_to, assert_keeps, make_cgroup
 
@@ -64,7 +64,18 @@ def test_so_is_one_whose_room_a_stopped_neighbour_holds(make_cgroup, make_rig):
     assert refused.returncode == 125 and "processes that are stopped" in refused.stderr
 
 
-@pytest.mark.known_bug("outboxes-keep-a-reservation-out", shows="of local memory", depends_on_timing=True)
+def test_a_reservation_that_only_just_fits_outlasts_a_restart(make_cgroup, make_rig):
+    """With its slack and the local memory it comes to about 486 MiB. It is granted up to 480, and kept up to 496."""
+    rig, cgroup = make_rig(), make_cgroup(512)
+    service = Actor(rig, "service", "fill 48", cgroup=cgroup, reserve="32M", limit="32M", attach="at-once")
+    assert ask(rig.spawn([ACTOR], preexec_fn=cgroup.enter), "fill 449") == "0"
+    assert_keeps(service.mib, 32)
+    restart_host(rig)
+    assert_keeps(service.mib, 32)
+    assert "RESERVATION_SHORT" not in problems(rig)
+    service.do("read")
+
+
 def test_neighbours_that_have_sent_pages_out_leave_room_for_a_reservation(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="256M", link="1Gbit"), make_cgroup(128)
     for name in "abcd":

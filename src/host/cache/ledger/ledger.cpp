@@ -84,7 +84,8 @@ void publish(Member& member, bool gathering, uint64_t frames) {
   const Room room = member.run->cgroups_of(member);
   member.notice.loose_copies =
       std::clamp(std::min(frames / 16, room.loose), kWorkingMinimum, kLeastHeadroom / 2);
-  member.notice.most_leaving = std::max(room.loose, kWorkingMinimum);
+  const uint64_t slots = std::max(room.loose, kWorkingMinimum);
+  if (member.notice.most_leaving.exchange(slots) > slots && member.notice.outbox_slots > slots) member.wake();
   member.notice.gathering = gathering || room.spare() == 0;
   member.notice.reserved = member.reserved;
   const uint64_t target = member.target + member.shared();

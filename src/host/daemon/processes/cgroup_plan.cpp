@@ -22,8 +22,9 @@ uint64_t in_hand(const Holding& holding) {
 }
 
 // A reservation that was granted elsewhere, or when there was more room, may not fit. What was kept before
-// goes first, and may take `grace` more. Among equals, as after a restart, the one that is fuller goes first.
-std::vector<uint64_t> keep_reservations(const CgroupLook& look, uint64_t room, uint64_t grace) {
+// goes first. Among equals, as after a restart, the one that is fuller goes first.
+std::vector<uint64_t> keep_reservations(const CgroupLook& look, uint64_t room_to_keep,
+                                        uint64_t room_to_grant) {
   std::vector<size_t> in_turn(look.holdings.size());
   std::iota(in_turn.begin(), in_turn.end(), 0);
   std::ranges::stable_sort(in_turn, std::greater(), [&](size_t i) {
@@ -37,8 +38,8 @@ std::vector<uint64_t> keep_reservations(const CgroupLook& look, uint64_t room, u
     kept[i] = frames;
   };
   for (const size_t i : in_turn)
-    raise(i, std::min(look.kept_before[i], look.holdings[i].reserved), room + grace);
-  for (const size_t i : in_turn) raise(i, look.holdings[i].reserved, room);
+    raise(i, std::min(look.kept_before[i], look.holdings[i].reserved), room_to_keep);
+  for (const size_t i : in_turn) raise(i, look.holdings[i].reserved, room_to_grant);
   return kept;
 }
 
@@ -54,21 +55,34 @@ CgroupPlan plan_cgroup(CgroupLook look) {
   const uint64_t quarter = (look.limit - usable) / 4;
   const uint64_t room = minus_or_zero(usable, minus_or_zero(look.used, sum_of(holdings, own_pages)));
 
-  // A child's copies pass for local memory above. They will leave, so they cost no reservation its room.
-  CgroupPlan plan{.local = minus_or_zero(look.used, sum_of(holdings, &Holding::held))};
-  // The third quarter is for the outboxes, which pass for local memory once they have been used.
-  const uint64_t grace = std::min(quarter, sum_of(holdings, &Holding::outboxes));
-  const std::vector<uint64_t> kept =
-      keep_reservations(look, minus_or_zero(usable + 2 * quarter, plan.local), grace);
-  const uint64_t reserved = std::reduce(kept.begin(), kept.end());
+  // A child's copies and the outboxes pass for local memory above. They can go, so they cost no reservation
+  // its room. The smallest outboxes stay, and have the third quarter.
   const uint64_t processes = sum_of(holdings, &Holding::processes);
+  const uint64_t slots = sum_of(holdings, &Holding::outboxes);
+  const uint64_t empty_slots = minus_or_zero(slots, sum_of(holdings, &Holding::in_outboxes));
+  const uint64_t paged = sum_of(holdings, &Holding::held) + empty_slots;
+  const uint64_t brim = usable + 3 * quarter;
+  const uint64_t for_paging = minus_or_zero(brim, minus_or_zero(look.used, paged));
+  // Doubt about pages that are on their way neither grants a reservation nor drops one.
+  CgroupPlan plan{.local = minus_or_zero(look.used + sum_of(holdings, &Holding::unmapped), paged)};
+  const uint64_t least_slots = processes * kWorkingMinimum;
+  const uint64_t stays = std::min(slots, least_slots);
+  const std::vector<uint64_t> kept =
+      keep_reservations(look, minus_or_zero(for_paging, std::max(stays, std::min(quarter, least_slots))),
+                        minus_or_zero(brim, plan.local + std::max(stays, quarter)));
+  const uint64_t reserved = std::reduce(kept.begin(), kept.end());
+
+  uint64_t promised =
+      look.used + sum_of(holdings, &Holding::empty) + sum_of(holdings, &Holding::free_to_copy);
+  // Beyond their quarter, outboxes grow only into memory that is free.
   const uint64_t outboxes =
-      std::min(processes * channel::kOutboxSlots, std::max(minus_or_zero(room, reserved) / 2, quarter));
+      std::min(processes * channel::kOutboxSlots,
+               std::max(std::min(minus_or_zero(room, reserved) / 2, minus_or_zero(brim + slots, promised)),
+                        std::min(quarter, minus_or_zero(for_paging, reserved))));
   const uint64_t loose = outboxes / processes;
   const uint64_t for_quotas = minus_or_zero(room, outboxes);
 
   uint64_t for_headroom = minus_or_zero(for_quotas, reserved);
-  uint64_t promised = look.used;
   uint64_t unclaimed = 0;  // Of the reservations.
   for (size_t i = 0; i < holdings.size(); ++i) {
     Holding& holding = holdings[i];
@@ -85,7 +99,7 @@ CgroupPlan plan_cgroup(CgroupLook look) {
   }
   const std::vector<uint64_t> parts = divide_room(for_quotas, holdings);
   for (size_t i = 0; i < parts.size(); ++i) plan.rooms[i].now = parts[i];
-  plan.left = {.all = minus_or_zero(usable + 3 * quarter, promised),
+  plan.left = {.all = minus_or_zero(brim, promised),
                .unreserved = minus_or_zero(usable + 2 * quarter, promised + unclaimed)};
   plan.awaited = minus_or_zero(unclaimed, plan.left.all);
   return plan;

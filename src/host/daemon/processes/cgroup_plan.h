@@ -23,7 +23,7 @@ struct CgroupLook {
 struct CgroupPlan {
   std::vector<Room> rooms;
   CgroupAccount::Frames left;
-  uint64_t local = 0;    // What surely is no far page.
+  uint64_t local = 0;    // What is no far page and no outbox.
   uint64_t awaited = 0;  // Kept for reservations, and still held by others.
 };
 

@@ -110,6 +110,24 @@ TEST(PlanCgroup, AReservationThatIsKeptCanBeFilled) {
   }
 }
 
+TEST(PlanCgroup, PagesOnTheirWayHideNoLocalMemory) {
+  const CacheRun::Holding run{.held = 30'000, .unmapped = 4000, .allowance = 30'000, .reserved = 50'000};
+  const CgroupPlan plan =
+      plan_cgroup({.limit = kRoom, .used = 26'000 + 13'000, .holdings = {run}, .kept_before = {0}});
+  EXPECT_EQ(plan.rooms[0].reserved, 0);
+}
+
+TEST(PlanCgroup, AnOutboxDoesNotGrowIntoAReservationThatHasYetToLeave) {
+  const Room room = plan_for({{.held = 49'000, .reserved = 50'000, .processes = 4}}, 13'000).rooms[0];
+  EXPECT_LE(49'000 + 13'000 + 4 * room.loose, kRoom);
+}
+
+TEST(PlanCgroup, AReservationStaysWhileAQuarterOfTheMarginIsLeft) {
+  const Room room = plan_for({{.held = 50'000, .reserved = 50'000}}, 11'800, {50'000}).rooms[0];
+  EXPECT_FALSE(room.is_short);
+  EXPECT_EQ(room.loose, 200);
+}
+
 TEST(PlanCgroup, WorkersOutboxesFitBesideTheReservation) {
   const Room room = plan_for({{.held = 50'000, .reserved = 50'000, .processes = 13}}).rooms[0];
   EXPECT_LE(room.now + 13 * room.loose, usable_frames(kRoom));

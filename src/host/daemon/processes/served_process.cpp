@@ -1,7 +1,7 @@
 #include "host/daemon/processes/served_process.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/mman.h>
 
 #include <csignal>
 
@@ -10,15 +10,6 @@
 #include "host/daemon/fault_counts.h"
 
 namespace farfence::host {
-namespace {
-
-uint64_t outbox_slots_with_memory(channel::Channel& channel) {
-  std::array<unsigned char, channel::kOutboxSlots> slots{};
-  mincore(channel.outbox.data(), sizeof channel.outbox, slots.data());
-  return std::ranges::count_if(slots, [](unsigned char state) { return (state & 1) != 0; });
-}
-
-}  // namespace
 
 ServedProcess::ServedProcess(HostServices& host, Origin origin)
     : host_(host), origin_(std::move(origin)), ended_(!origin_.taking_over) {
@@ -46,10 +37,8 @@ Result<std::shared_ptr<ServedProcess>> ServedProcess::make(HostServices& host, O
       from.pid, inherited, from.replicas->record.member, [process] { process->wake_for_upkeep(); },
       clock_now());
   if (from.taking_over) {
-    // Its part of a divided reservation follows what it has mapped. Its cgroup's account needs to know how
-    // full its outbox has been.
-    self->membership_.frames->report(
-        {.held = inherited, .mapped = mapped, .in_outbox = outbox_slots_with_memory(from.link.channel())});
+    // Its part of a divided reservation follows what it has mapped.
+    self->membership_.frames->report({.held = inherited, .mapped = mapped});
     self->membership_.frames->take_over();
   } else {
     from.replicas->record.member.inherited_debt = inherited;  // The daemon may end before its next tick.
@@ -92,6 +81,12 @@ void ServedProcess::set_process(int pid, Fd pidfd) {
   pid_ = pid;
   membership_.frames->set_pid(pid, origin_.replicas->record.client.evictor_tid);
   ended_ = false;
+}
+
+void ServedProcess::free_outbox_memory(uint32_t first_slot, uint32_t slots) {
+  const size_t offset = offsetof(channel::Channel, outbox) + (size_t{first_slot} * kPageBytes);
+  fallocate(origin_.link.memory.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
+            static_cast<off_t>(size_t{slots} * kPageBytes));
 }
 
 uint64_t ServedProcess::page_faults() const { return faults_completed(fmt::format("/proc/{}", pid_.load())); }

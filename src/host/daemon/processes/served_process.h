@@ -124,6 +124,7 @@ class ServedProcess final : private Surroundings, private FaultSource {
   [[nodiscard]] bool has_ends_to_tend() const override { return host_.nursery.has_ends_to_tend(); }
   [[nodiscard]] bool is_stopping() const override { return host_.nursery.is_stopping(); }
   [[nodiscard]] uint64_t page_faults() const override;
+  void free_outbox_memory(uint32_t first_slot, uint32_t slots) override;
   [[nodiscard]] bool has_one_visitor() override { return pooled_.has_one_visitor(); }
 
   HostServices& host_;

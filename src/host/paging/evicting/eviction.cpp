@@ -73,6 +73,8 @@ void Eviction::restore(const channel::Order& order, OrderBooks& books) {
 }
 
 bool Eviction::settle(Instant now) {
+  context_.usage.outbox_slots =
+      outbox_memory_.trim(outbox_.free_slots(), outbox_.capacity(), context_.surroundings);
   const uint32_t before = busy_;
   for (size_t index = 0; index < orders_.size(); ++index) {
     channel::Order& order = context_.channel.orders[index];

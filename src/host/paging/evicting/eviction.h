@@ -4,6 +4,7 @@
 
 #include "host/paging/evicting/departures.h"
 #include "host/paging/evicting/outbox.h"
+#include "host/paging/evicting/outbox_memory.h"
 #include "host/paging/evicting/turnover.h"
 
 namespace farfence::host {
@@ -108,6 +109,7 @@ class Eviction {
 
   Context& context_;
   Outbox& outbox_;
+  OutboxMemory outbox_memory_;
   Departures departures_{context_};
   Turnover turnover_;
   std::array<OrderBooks, channel::kOrders> orders_;
