@@ -10,6 +10,9 @@
 
 **Cost.** Under such a daemon, runs in its own cgroup now get 64 MiB and no reservation, unless they have a `--limit`.
 
-**Still open.** A hidden cgroup may have less than 64 MiB to spare, and no fix was built. No guess is safe. Refusing every run without a `--limit` would be, but would stop programs that work today.
+**Second fix.** The daemon also reads a hidden cgroup through the program's own mounts, below `/proc/PID/root`, and keeps an account of it like any other. The guess stays as a second bound, since there may be cgroups above those.
+Mounting the hierarchy privately was not built: a mount of version 2 from the machine's namespace resets that hierarchy's options for everybody.
 
-**Tests.** `test_a_program_in_the_cgroup_of_a_daemon_that_has_none_mounted`, in `tests/faults/cache/test_cgroup_kills.py`. The expected failure there is `test_a_program_in_a_small_cgroup_that_the_daemon_cannot_see`.
+**Still open.** If the program cannot see its cgroup either, or is in another user namespace, no guess is safe. Refusing every such run without a `--limit` would be, but would stop programs that work today.
+
+**Tests,** in `tests/faults/cache/test_cgroup_kills.py`: `test_a_program_in_the_cgroup_of_a_daemon_that_has_none_mounted` and the two after it. The expected failure is `test_a_program_in_a_small_cgroup_that_it_cannot_see_either`.

@@ -69,6 +69,28 @@ Mount parse_mount(const std::string& line) {
   return mount;
 }
 
+std::vector<Cgroup> cgroups_in(const std::string& membership, std::string_view controller,
+                               const fs::path& mountinfo) {
+  std::vector<Cgroup> cgroups;
+  std::map<bool, fs::path> paths = paths_in(membership, controller);
+  std::ifstream mounts(mountinfo);
+  for (std::string line; std::getline(mounts, line);) {
+    const Mount mount = parse_mount(line);
+    const bool is_v1 = mount.type == "cgroup" && lists(mount.options, controller);
+    const auto own = paths.find(is_v1);
+    if ((!is_v1 && mount.type != "cgroup2") || own == paths.end()) continue;
+    const fs::path below = own->second.lexically_relative(mount.root);
+    if (below.empty() || *below.begin() == "..") continue;
+    fs::path directory = mount.place;
+    cgroups.push_back({is_v1, directory});
+    for (const fs::path& name : below) {
+      if (name != ".") cgroups.push_back({is_v1, directory /= name});
+    }
+    paths.erase(own);
+  }
+  return cgroups;
+}
+
 double quota_of(const Cgroup& cgroup) {
   double quota = 0;
   double period = 0;
@@ -100,23 +122,14 @@ std::string cgroup_membership(const std::string& pid, const fs::path& proc) {
 
 std::vector<Cgroup> cgroups_of(const std::string& membership, std::string_view controller,
                                const fs::path& proc) {
-  std::vector<Cgroup> cgroups;
-  std::map<bool, fs::path> paths = paths_in(membership, controller);
-  std::ifstream mounts(proc / "self/mountinfo");
-  for (std::string line; std::getline(mounts, line);) {
-    const Mount mount = parse_mount(line);
-    const bool is_v1 = mount.type == "cgroup" && lists(mount.options, controller);
-    const auto own = paths.find(is_v1);
-    if ((!is_v1 && mount.type != "cgroup2") || own == paths.end()) continue;
-    const fs::path below = own->second.lexically_relative(mount.root);
-    if (below.empty() || *below.begin() == "..") continue;
-    fs::path directory = mount.place;
-    cgroups.push_back({is_v1, directory});
-    for (const fs::path& name : below) {
-      if (name != ".") cgroups.push_back({is_v1, directory /= name});
-    }
-    paths.erase(own);
-  }
+  return cgroups_in(membership, controller, proc / "self/mountinfo");
+}
+
+std::vector<Cgroup> cgroups_seen_by(const std::string& pid, std::string_view controller) {
+  const fs::path process = "/proc/" + pid;
+  if (std::error_code gone; !fs::equivalent(process / "ns/user", "/proc/self/ns/user", gone)) return {};
+  std::vector<Cgroup> cgroups = cgroups_in(cgroup_membership(pid), controller, process / "mountinfo");
+  for (Cgroup& cgroup : cgroups) cgroup.directory = process / "root" / cgroup.directory.relative_path();
   return cgroups;
 }
 

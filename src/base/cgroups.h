@@ -22,7 +22,11 @@ std::string cgroup_membership(const std::string& pid = "self", const std::filesy
 std::vector<Cgroup> cgroups_of(const std::string& membership, std::string_view controller,
                                const std::filesystem::path& proc = "/proc");
 
-// Whether its own is not among those, as it is not for a reader in another container. The machine's top
+// The same through the process's own mounts, for as long as it lives. None if it is in another user
+// namespace, where anybody could have mounted something that lies or hangs.
+std::vector<Cgroup> cgroups_seen_by(const std::string& pid, std::string_view controller);
+
+// Whether its own is not in sight, as it is not for a reader in another container. The machine's top
 // cgroup has no limit, and so need not be seen.
 bool is_out_of_sight(const std::string& membership, std::string_view controller,
                      const std::filesystem::path& proc = "/proc");

@@ -1,12 +1,16 @@
 #include "base/memory_limit.h"
 
+#include <fcntl.h>
 #include <linux/mempolicy.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <bitset>
 #include <functional>
+#include <map>
+#include <mutex>
 
 #include "base/cgroups.h"
 #include "base/geometry.h"
@@ -99,7 +103,31 @@ uint64_t protected_below(const fs::path& cgroup) {
   return sum;
 }
 
+MemoryBound::Kind kind_of_cgroup(bool is_v1) {
+  return is_v1 ? MemoryBound::Kind::cgroup_v1 : MemoryBound::Kind::cgroup_v2;
+}
+
+// One descriptor for each directory, by whatever path it is reached. Null if it is gone.
+std::shared_ptr<Fd> hold_open(const fs::path& directory) {
+  static std::mutex mutex;
+  static std::map<std::pair<dev_t, ino_t>, std::weak_ptr<Fd>> held;
+  auto opened = std::make_shared<Fd>(open(directory.c_str(), O_PATH | O_CLOEXEC));
+  struct stat status{};
+  if (fstat(opened->get(), &status) != 0) return nullptr;
+  const std::lock_guard lock(mutex);
+  std::erase_if(held, [](const auto& entry) { return entry.second.expired(); });
+  std::weak_ptr<Fd>& known = held[{status.st_dev, status.st_ino}];
+  if (auto earlier = known.lock()) return earlier;
+  known = opened;
+  return opened;
+}
+
 }  // namespace
+
+std::string MemoryBound::name() const {
+  std::error_code unknown;
+  return directory ? fs::read_symlink(path, unknown) : path;
+}
 
 uint64_t MemoryBound::bytes() const {
   if (kind == Kind::numa_nodes) return sum_of_zones(*this, &Zone::managed);
@@ -128,7 +156,19 @@ uint64_t MemoryBound::unreclaimable_bytes() const {
 std::vector<MemoryBound> cgroup_memory_bounds(const std::string& membership, const fs::path& proc) {
   std::vector<MemoryBound> bounds;
   for (const auto& [is_v1, directory] : cgroups_of(membership, "memory", proc))
-    bounds.push_back({is_v1 ? MemoryBound::Kind::cgroup_v1 : MemoryBound::Kind::cgroup_v2, directory});
+    bounds.push_back({kind_of_cgroup(is_v1), directory});
+  return bounds;
+}
+
+std::vector<MemoryBound> memory_bounds_seen_by(const std::string& pid) {
+  std::vector<MemoryBound> bounds;
+  for (const auto& [is_v1, path] : cgroups_seen_by(pid, "memory")) {
+    const std::shared_ptr<Fd> directory = hold_open(path);
+    if (!directory) return {};
+    bounds.push_back({.kind = kind_of_cgroup(is_v1),
+                      .path = "/proc/self/fd/" + std::to_string(directory->get()),
+                      .directory = directory});
+  }
   return bounds;
 }
 

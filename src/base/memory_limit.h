@@ -3,7 +3,10 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <vector>
+
+#include "base/fd.h"
 
 namespace farfence {
 
@@ -14,7 +17,10 @@ struct MemoryBound {
   Kind kind = Kind::machine;
   std::filesystem::path path;  // The cgroup's directory, /proc/meminfo or /proc/zoneinfo.
   std::vector<unsigned> nodes{};
+  std::shared_ptr<Fd> directory{};  // If `path` leads through it, to another process's mount.
 
+  // For messages.
+  [[nodiscard]] std::string name() const;
   // Reads it afresh. UINT64_MAX if there is no limit just now.
   [[nodiscard]] uint64_t bytes() const;
   // What it holds now, less the files and the like that the kernel would drop at its limit.
@@ -24,6 +30,9 @@ struct MemoryBound {
 // For a process with this cgroup_membership.
 std::vector<MemoryBound> cgroup_memory_bounds(const std::string& membership,
                                               const std::filesystem::path& proc = "/proc");
+
+// As cgroups_seen_by, but they outlast the process. While a cgroup has such a bound, it keeps its path.
+std::vector<MemoryBound> memory_bounds_seen_by(const std::string& pid);
 
 // The machine, and each memory cgroup in sight from this process's own up. Tests give another `proc`.
 std::vector<MemoryBound> memory_bounds(const std::filesystem::path& proc = "/proc");

@@ -60,12 +60,31 @@ def test_a_program_in_the_cgroup_of_a_daemon_that_has_none_mounted(make_cgroup, 
     assert_no_kill(cgroup, Actor(rig, "job", cgroup=cgroup), "fill 300")
 
 
-@pytest.mark.known_bug("unmounted-cgroups-are-guessed", **shows_a_kill)
 def test_a_program_in_a_small_cgroup_that_the_daemon_cannot_see(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="192M"), make_cgroup(64)
     rig.wrap("host0", WITHOUT_CGROUPS)
     restart_host(rig)
     assert_no_kill(cgroup, Actor(rig, "job", cgroup=cgroup), "fill 200", refusal=REFUSED)
+
+
+def test_programs_in_such_a_cgroup_once_the_first_has_ended(make_cgroup, make_rig):
+    rig, cgroup = make_rig(cache="192M"), make_cgroup(96)
+    rig.wrap("host0", WITHOUT_CGROUPS)
+    restart_host(rig)
+    first, *others = (Actor(rig, name, "fill 16", cgroup=cgroup) for name in "abc")
+    first.kill()
+    for job in others:
+        assert_no_kill(cgroup, job, "fill 80", seconds=1)
+
+
+@pytest.mark.known_bug("unmounted-cgroups-are-guessed", **shows_a_kill)
+def test_a_program_in_a_small_cgroup_that_it_cannot_see_either(make_cgroup, make_rig):
+    rig, cgroup = make_rig(cache="192M"), make_cgroup(64)
+    rig.wrap("host0", WITHOUT_CGROUPS)
+    restart_host(rig)
+    answer = ask(rig.spawn([*WITHOUT_CGROUPS, *rig.prefix(), ACTOR], preexec_fn=cgroup.enter), "fill 200")
+    assert not cgroup.kills(), "the cgroup killed a process"
+    assert answer in ("0", REFUSED)
 
 
 @pytest.mark.known_bug("first-local-memory-overfills-a-cgroup", **shows_a_kill)
@@ -114,12 +133,13 @@ def test_a_helper_that_locks_more_than_the_reservation_leaves(make_cgroup, make_
     assert (answer := service.ask("lock; write")) in (0, "ENOMEM"), f"the helper {answer}"
 
 
+@pytest.mark.parametrize("step", ["read-any", "read"])
 @pytest.mark.known_bug("oom-kill-takes-a-bystander", shows="a bystander was killed", depends_on_timing=True)
-def test_bystanders_of_a_program_that_leaks_local_memory(make_cgroup, rig):
+def test_bystanders_of_a_program_that_leaks_local_memory(make_cgroup, rig, step):
     for _ in range(4):
         cgroup = make_cgroup(160)
         bystanders = [rig.spawn(["sleep", "inf"], preexec_fn=cgroup.enter) for _ in range(5)]
-        leaker = Actor(rig, "leaker", "fill 64", "thread 4; repeat; read-any", cgroup=cgroup, limit="16M")
+        leaker = Actor(rig, "leaker", "fill 64", f"thread 4; repeat; {step}", cgroup=cgroup, limit="16M")
         assert leaker.ask("leak") == f"ended with status {-signal.SIGKILL}"
         assert not holds_within(1.5, lambda: any(each.poll() for each in bystanders)), "a bystander was killed too"
 

@@ -32,10 +32,13 @@ Room guess_room(const CacheRun::Holding& holding) {
   return {.now = room, .fair_share = room, .is_guess = true};
 }
 
-std::vector<MemoryBound> limited_cgroups(const std::string& membership) {
-  if (is_out_of_sight(membership, "memory")) return {MemoryBound()};
-  std::vector<MemoryBound> bounds = cgroup_memory_bounds(membership);
+// A program may see cgroups that the daemon cannot. There may be more above those.
+std::vector<MemoryBound> limited_cgroups(int pid, const std::string& membership) {
+  const bool in_sight = !is_out_of_sight(membership, "memory");
+  std::vector<MemoryBound> bounds =
+      in_sight ? cgroup_memory_bounds(membership) : memory_bounds_seen_by(std::to_string(pid));
   std::erase_if(bounds, [](const MemoryBound& bound) { return bound.bytes() == UINT64_MAX; });
+  if (!in_sight) bounds.emplace_back();
   return bounds;
 }
 
@@ -56,10 +59,12 @@ std::string membership_of(int pid) {
   return is_ending(pid) ? "" : membership;
 }
 
+std::vector<MemoryBound> limited_cgroups(int pid) { return limited_cgroups(pid, membership_of(pid)); }
+
 std::map<std::filesystem::path, uint64_t> frames_by_cgroup(std::span<const PlacedReservation> reservations) {
   std::map<std::filesystem::path, uint64_t> frames;
   for (const PlacedReservation& reservation : reservations) {
-    for (const MemoryBound& bound : limited_cgroups(membership_of(reservation.pid)))
+    for (const MemoryBound& bound : limited_cgroups(reservation.pid))
       frames[bound.path] += reservation.frames;
   }
   return frames;
@@ -81,7 +86,7 @@ bool is_ending(int pid) {
 }
 
 Result<> check_fits_cgroups(PlacedReservation reservation, std::span<const PlacedReservation> others) {
-  const std::vector<MemoryBound> bounds = limited_cgroups(membership_of(reservation.pid));
+  const std::vector<MemoryBound> bounds = limited_cgroups(reservation.pid);
   if (bounds.empty()) return {};
   auto taken = frames_by_cgroup(others);
   for (const MemoryBound& bound : bounds) {
@@ -95,7 +100,7 @@ Result<> check_fits_cgroups(PlacedReservation reservation, std::span<const Place
     return fail(
         "the reservation does not fit the program's cgroup {}, which allows {}{}; lower it, or raise that "
         "limit",
-        bound.path.string(), format_size(bound.bytes()),
+        bound.name(), format_size(bound.bytes()),
         beside == 0 ? "" : fmt::format(" and has {} reserved", format_size(beside * kPageBytes)));
   }
   return {};
@@ -103,7 +108,7 @@ Result<> check_fits_cgroups(PlacedReservation reservation, std::span<const Place
 
 uint64_t spare_frames(PlacedReservation unfilled, std::span<const PlacedReservation> others) {
   auto taken = frames_by_cgroup(others);
-  for (const MemoryBound& bound : limited_cgroups(membership_of(unfilled.pid))) {
+  for (const MemoryBound& bound : limited_cgroups(unfilled.pid)) {
     if (is_hidden(bound) || taken[bound.path] + unfilled.frames > frames_left_under(bound)) return 0;
   }
   return spare_host_frames();
@@ -156,7 +161,7 @@ std::optional<MemoryCgroups::Obstacle> MemoryCgroups::obstacle_to(const std::sha
       return Obstacle{group.awaited,
                       fmt::format("cannot reserve that much in the program's cgroup {}: {} of it is held by "
                                   "processes that are stopped or whose pages cannot leave",
-                                  path.string(), format_size(group.awaited * kPageBytes))};
+                                  group.bound.name(), format_size(group.awaited * kPageBytes))};
     }
     if (std::ranges::any_of(group.rooms,
                             [&](const auto& one) { return one.second.is_short && is_of_run(one); })) {
@@ -164,7 +169,7 @@ std::optional<MemoryCgroups::Obstacle> MemoryCgroups::obstacle_to(const std::sha
           group.local,
           fmt::format("the reservation does not fit the program's cgroup {} beside its {} of local "
                       "memory; lower it, or raise that cgroup's limit",
-                      path.string(), format_size(group.local * kPageBytes))};
+                      group.bound.name(), format_size(group.local * kPageBytes))};
     }
   }
   return std::nullopt;
@@ -202,7 +207,8 @@ bool MemoryCgroups::has_any_growing_moved() {
 
 const std::vector<MemoryBound>& MemoryCgroups::limits_of(int pid) {
   const auto [entry, is_new] = limits_.try_emplace(memberships_[pid] = membership_of(pid));
-  if (is_new) entry->second = limited_cgroups(entry->first);
+  const bool is_blind = !entry->second.empty() && is_hidden(entry->second.front());  // This one may see more.
+  if (is_new || is_blind) entry->second = limited_cgroups(pid, entry->first);
   return entry->second;
 }
 
