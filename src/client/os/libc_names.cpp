@@ -1,8 +1,7 @@
 #include "client/os/libc_names.h"
 
+#include <gnu/lib-names.h>
 #include <link.h>
-
-#include <csignal>
 
 namespace farfence::client {
 namespace {
@@ -21,11 +20,31 @@ const link_map& object_holding(const void* address) {
   return *found.dlfo_link_map;
 }
 
+// Zero if it has none.
+uintptr_t entry_of(const link_map& object, ElfW(Sxword) tag) {
+  const ElfW(Dyn)* entry = object.l_ld;
+  while (entry->d_tag != tag && entry->d_tag != DT_NULL) ++entry;
+  return entry->d_tag == tag ? entry->d_un.d_ptr : 0;
+}
+
+// The loader relocates these entries only where it can write to them.
 template <typename Table>
 const Table* table_of(const link_map& object, ElfW(Sxword) tag) {
-  const ElfW(Dyn)* entry = object.l_ld;
-  while (entry->d_tag != tag) ++entry;
-  return reinterpret_cast<const Table*>(entry->d_un.d_ptr);
+  const uintptr_t address = entry_of(object, tag);
+  return reinterpret_cast<const Table*>(address < object.l_addr ? object.l_addr + address : address);
+}
+
+bool is_libc(const link_map& object) {
+  const uintptr_t name = entry_of(object, DT_SONAME);
+  return name != 0 && std::string_view(table_of<char>(object, DT_STRTAB) + name) == LIBC_SO;
+}
+
+// Not by the address of one of its functions, which may be that of a stub in the executable.
+const link_map& find_libc() {
+  const link_map* object = &object_holding(reinterpret_cast<const void*>(&find_libc));
+  while (object->l_prev != nullptr) object = object->l_prev;
+  while (!is_libc(*object)) object = object->l_next;
+  return *object;
 }
 
 uint32_t hash_of(std::string_view name) {
@@ -37,7 +56,7 @@ uint32_t hash_of(std::string_view name) {
 }  // namespace
 
 void* find_in_libc(std::string_view name) {
-  const link_map& libc = object_holding(reinterpret_cast<const void*>(&__libc_current_sigrtmax));
+  const link_map& libc = find_libc();
   const auto* symbols = table_of<ElfW(Sym)>(libc, DT_SYMTAB);
   const auto* names = table_of<char>(libc, DT_STRTAB);
   const auto* table = table_of<HashTable>(libc, DT_GNU_HASH);

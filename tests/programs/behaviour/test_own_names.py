@@ -35,3 +35,8 @@ def test_the_libraries_bind_no_such_name(library):
 def test_its_own_functions_are_called_by_the_program_alone(cluster, tmp_path, place):
     own = compile_c(tmp_path / "own", DEFINITIONS, "-fno-builtin", "-fPIC", "-shared" if place == "library" else "-c")
     assert cluster.run([compile_c(tmp_path / "program", USES, "-fno-builtin", own)]).stdout == str(len(NAMES))
+
+
+def test_an_executable_may_have_the_addresses_of_libcs_functions(cluster, tmp_path):
+    source = "#include <signal.h>\nint main(void) { return signal(SIGRTMAX, SIG_IGN) == SIG_ERR; }"
+    cluster.run([compile_c(tmp_path / "large", source, "-fno-pie", "-no-pie", "-mcmodel=large")])
