@@ -62,7 +62,8 @@ struct RunSpec {
   uint64_t attaches_late = 0;           // Nonzero: a process attaches only once it needs far memory.
   Commit commit = Commit::unstated;     // The host's default.
   uint64_t reserve_room_bytes = 0;      // On donors.
-  Spare<24> spare{};
+  uint64_t small_heaps = 0;             // How many places its tie has. Zero is no limit. See tie.h.
+  Spare<16> spare{};
 
   [[nodiscard]] size_t copies_wanted() const { return copies != 0 ? copies : kLeastCopies; }
   [[nodiscard]] bool is_latency_class() const {

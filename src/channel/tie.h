@@ -4,6 +4,9 @@
 // anybody has a read lock on that file. A lock belongs to an open file description, and a process keeps that
 // by mapping it, so its children inherit the lock, and no close of descriptors ends it. For the length of an
 // exec, which unmaps everything, a descriptor keeps it. journal/ties.md has what else was tried.
+//
+// That lock is on the first byte. Each further byte is a *place* for one process that has a heap of some MiB
+// and is not paged. In a memory cgroup a run has only so many, or such heaps could fill it.
 #pragma once
 
 #include <charconv>

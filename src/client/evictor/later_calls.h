@@ -7,6 +7,22 @@
 
 namespace farfence::client {
 
+struct Trial {
+  const char* name;
+  long result;
+  long expected;
+};
+
+inline MaybeFailure first_forbidden(std::initializer_list<Trial> trials) {
+  for (const Trial& trial : trials) {
+    if (trial.result == trial.expected) continue;
+    return Failure{FARFENCE_ERROR_SYSTEM, Message({trial.name,
+                                                   " is forbidden, but paging needs it: allow that call "
+                                                   "(for a unit or a container, see docs/deploy.md)"})};
+  }
+  return std::nullopt;
+}
+
 // On the evictor thread, which has the filters of the thread that attaches. No trial changes anything.
 inline MaybeFailure try_later_calls() {
   // Paging goes on if these fail.
@@ -15,25 +31,20 @@ inline MaybeFailure try_later_calls() {
   sys(SYS_poll, nullptr, 0, 0);
   sys(SYS_sched_yield);
 
-  struct Trial {
-    const char* name;
-    long result;
-    long expected;
-  };
   const Word word = 0;
-  for (const Trial& trial : {Trial{"mbind", migrate(0, 0), 0},
-                             Trial{"getrusage", sys(SYS_getrusage, RUSAGE_THREAD, nullptr), -EFAULT},
-                             Trial{"madvise", sys(SYS_madvise, 0, 0, MADV_DONTNEED_LOCKED), 0},
-                             Trial{"mprotect", sys(SYS_mprotect, 0, 0, kReadWrite), 0},
-                             Trial{"futex", sys(SYS_futex, &word, FUTEX_WAIT, 1, nullptr), -EAGAIN},
-                             Trial{"nanosleep", sys(SYS_nanosleep, nullptr, nullptr), -EFAULT},
-                             Trial{"write", sys(SYS_write, -1, nullptr, 0), -EBADF}}) {
-    if (trial.result == trial.expected) continue;
-    return Failure{FARFENCE_ERROR_SYSTEM, Message({trial.name,
-                                                   " is forbidden, but paging needs it: allow that call "
-                                                   "(for a unit or a container, see docs/deploy.md)"})};
-  }
-  return std::nullopt;
+  return first_forbidden({{"mbind", migrate(0, 0), 0},
+                          {"getrusage", sys(SYS_getrusage, RUSAGE_THREAD, nullptr), -EFAULT},
+                          {"madvise", sys(SYS_madvise, 0, 0, MADV_DONTNEED_LOCKED), 0},
+                          {"mprotect", sys(SYS_mprotect, 0, 0, kReadWrite), 0},
+                          {"futex", sys(SYS_futex, &word, FUTEX_WAIT, 1, nullptr), -EAGAIN},
+                          {"nanosleep", sys(SYS_nanosleep, nullptr, nullptr), -EFAULT},
+                          {"write", sys(SYS_write, -1, nullptr, 0), -EBADF}});
+}
+
+// Under a foreign filter, memory_tie.h needs these.
+inline MaybeFailure try_calls_of_aio() {
+  return first_forbidden({{"io_setup", sys(SYS_io_setup, 1, nullptr), -EFAULT},
+                          {"io_submit", sys(SYS_io_submit, 0, 0, nullptr), -EINVAL}});
 }
 
 }  // namespace farfence::client

@@ -4,6 +4,7 @@
 
 #include "base/geometry.h"
 #include "base/linux.h"
+#include "client/evictor/later_calls.h"
 #include "client/os/kernel_files.h"
 
 namespace farfence::client {
@@ -23,10 +24,6 @@ bool tie_by_poll(int file, aio_context_t& context) {
 
 // Until the daemon has done that, a poll would end at once. No page can be on the userfaultfd either.
 bool is_enabled(int userfaultfd) { return sys(SYS_ioctl, userfaultfd, UFFDIO_WAKE, nullptr) != -EINVAL; }
-
-bool may_poll() {
-  return sys(SYS_io_setup, 1, nullptr) == -EFAULT && sys(SYS_io_submit, 0, 0, nullptr) == -EINVAL;
-}
 
 // The process that attached. Its children of fork inherit this.
 constinit long founder = 0;
@@ -50,7 +47,8 @@ MaybeFailure MemoryTie::open(uint32_t own_filters, bool more_to_come) {
   if (founder == 0) founder = sys(SYS_getpid);
   if (is_by_ring()) return std::nullopt;
   const bool is_child = founder != sys(SYS_getpid);
-  if (needed_ ? holds() : may_poll() && (is_child || make_room_for_polls(context_))) return std::nullopt;
+  if (needed_ ? holds() : !try_calls_of_aio() && (is_child || make_room_for_polls(context_)))
+    return std::nullopt;
   return Failure{FARFENCE_ERROR_SYSTEM,
                  Message({"without io_uring, or under a seccomp filter, paging needs io_setup and io_submit, "
                           "which are refused: allow them, or raise fs.aio-max-nr if that is used up"})};

@@ -1,12 +1,19 @@
 #include "client/launch.h"
 
+#include <linux/close_range.h>
+#include <linux/seccomp.h>
+#include <linux/userfaultfd.h>
 #include <paths.h>
+#include <sched.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <cstdlib>
 #include <sstream>
 
+#include "base/memory_limit.h"
 #include "client/evictor/later_calls.h"
+#include "client/os/kernel_files.h"
 #include "client/os/site_list.h"
 #include "client/preload/diverted_calls.h"
 #include "client/preload/environment.h"
@@ -45,6 +52,29 @@ std::optional<std::string> find_program(const std::string& name) {
   return found;
 }
 
+// So many leave half of the cgroup free, if each has its 9 MiB. A wrapper and its child always fit.
+uint64_t count_small_heaps() {
+  constexpr uint64_t kBytesForEach = 18 << 20;
+  const MemoryBound bound = tightest(memory_bounds());
+  return bound.kind == MemoryBound::Kind::machine ? 0 : std::max<uint64_t>(bound.bytes() / kBytesForEach, 2);
+}
+
+// A small process attaches only once it grows, perhaps days after its start. No trial changes anything.
+MaybeFailure try_calls_of_attaching() {
+  for (const int may_fail : {SYS_chdir, SYS_getuid, SYS_sigaltstack}) sys(may_fail, nullptr, nullptr);
+  if (auto failure =
+          first_forbidden({{"seccomp",
+                            sys(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
+                                SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_SPEC_ALLOW, nullptr),
+                            -EFAULT},
+                           {"clone", sys(SYS_clone, CLONE_VM | CLONE_THREAD | CLONE_FILES), -EINVAL},
+                           {"close_range", sys(SYS_close_range, 1, 0, CLOSE_RANGE_UNSHARE), -EINVAL},
+                           {"pidfd_open", sys(SYS_pidfd_open, 0, 0), -EINVAL},
+                           {"ioctl", sys(SYS_ioctl, -1, UFFDIO_REGISTER, nullptr), -EBADF}}))
+    return failure;
+  return own_status_number("\nSeccomp_filters:") == count_own_filters() ? std::nullopt : try_calls_of_aio();
+}
+
 // Opens the run, and readies this process to become its first program.
 Result<> enter_run(const fs::path& socket_path, const channel::RunSpec& spec) {
   const Result<std::string> library = find_preload_library();
@@ -52,7 +82,10 @@ Result<> enter_run(const fs::path& socket_path, const channel::RunSpec& spec) {
   Invitation invitation{.hello = {.purpose = channel::Purpose::open_run}};
   MaybeFailure failure = check_no_ring_is_open();
   if (!failure && spec.heap == channel::Heap::far) failure = try_later_calls();
+  const bool starts_small = spec.heap == channel::Heap::far && spec.attaches_late != 0;
+  if (!failure && starts_small) failure = try_calls_of_attaching();
   if (!failure) failure = invitation.make(socket_path.c_str(), spec);
+  if (starts_small) invitation.hello.spec.small_heaps = count_small_heaps();
   const bool has_terms = !spec.name.view().empty();
   if (!failure && has_terms) failure = DaemonSocket().greet(invitation, {});
   if (failure) return fail("{}", failure->reason.view());

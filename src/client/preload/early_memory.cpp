@@ -20,6 +20,8 @@ constexpr size_t kMostBytes = 9 << 20;
 // It asks for 17 MiB to read a pipe, however little comes, and forks no workers.
 constexpr size_t kMostBytesOfSort = 20 << 20;
 
+constexpr std::array kAdviceOnForks{MADV_DONTFORK, MADV_DOFORK, MADV_WIPEONFORK, MADV_KEEPONFORK};
+
 size_t most_bytes() { return program_name() == "sort" ? kMostBytesOfSort : kMostBytes; }
 
 size_t in_whole_pages(size_t bytes) { return bytes_of(pages_for(bytes)); }
@@ -53,14 +55,54 @@ bool stays_held(Evictor& evictor, uintptr_t address, size_t bytes) {
   return true;
 }
 
+// What a mapping keeps when it grows.
+struct Traits {
+  int protection = kReadWrite;
+  bool is_locked = false;
+  ForkAdvice advice;
+};
+
+int protection_at(uintptr_t address) {
+  const auto allows = [&](int access) { return sys(SYS_madvise, address, kPageBytes, access) != -EINVAL; };
+  if (allows(MADV_POPULATE_WRITE)) return kReadWrite;
+  return allows(MADV_POPULATE_READ) ? PROT_READ : PROT_NONE;
+}
+
+bool is_locked_at(uintptr_t address) { return sys(SYS_msync, address, kPageBytes, MS_INVALIDATE) == -EBUSY; }
+
+// The kernel grows only what is alike throughout.
+bool is_one_mapping(uintptr_t address, size_t bytes) {
+  const long result = sys(SYS_mremap, address, bytes, bytes + kPageBytes, 0);
+  if (result >= 0) sys(SYS_munmap, address + bytes, kPageBytes);
+  return result != -EFAULT;
+}
+
+// Its first bytes are writable, to be filled.
+long map_far_like(MemoryCalls& calls, size_t bytes, size_t first_bytes, const Traits& traits) {
+  const long address =
+      calls.mmap(0, bytes, traits.protection, kAnonymous | (traits.is_locked ? MAP_LOCKED : 0), -1, 0);
+  if (address < 0) return address;
+  if (traits.protection != kReadWrite && calls.mprotect(address, first_bytes, kReadWrite) < 0) {
+    calls.munmap(address, bytes);
+    return -ENOMEM;
+  }
+  if (traits.advice.nothing) calls.madvise(address, bytes, MADV_DONTFORK);
+  if (traits.advice.zeros) calls.madvise(address, bytes, MADV_WIPEONFORK);
+  return address;
+}
+
 // The kernel first takes the pages to an address that nobody knows, so no write can come after the copy.
-long grow_into_far_memory(Attachment& attachment, uintptr_t address, size_t bytes, size_t new_bytes) {
+long grow_into_far_memory(Attachment& attachment, uintptr_t address, size_t bytes, size_t new_bytes,
+                          const Traits& traits) {
   MemoryCalls& calls = attachment.calls;
   const auto move = [&](uintptr_t from, long to) {
     return to < 0 ? to : calls.mremap(from, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, to);
   };
+  const auto must = [](long result) {
+    if (result < 0) stop_program({"cannot finish moving a mapping: ", cause_of(result)});
+  };
   if (stays_held(attachment.host.evictor, address, bytes)) return -EBUSY;
-  const long grown = calls.mmap(0, new_bytes, kReadWrite, kAnonymous, -1, 0);
+  const long grown = map_far_like(calls, new_bytes, bytes, traits);
   if (grown < 0) return grown;
   const long aside = calls.mmap(0, bytes, PROT_NONE, kAnonymous, -1, 0);
   const long taken = move(address, aside);
@@ -68,9 +110,11 @@ long grow_into_far_memory(Attachment& attachment, uintptr_t address, size_t byte
     calls.munmap(grown, new_bytes);
   } else if (!stays_held(attachment.host.evictor, aside, bytes)) {
     std::memcpy(reinterpret_cast<void*>(grown), reinterpret_cast<void*>(aside), bytes);
-  } else if (const long result = move(aside, grown); result < 0) {  // Another thread has just begun a read.
-    stop_program({"cannot finish moving a mapping: ", cause_of(result)});
+  } else {
+    must(move(aside, grown));  // Another thread has just begun a read.
   }
+  if (taken >= 0 && traits.protection != kReadWrite)
+    must(calls.mprotect(grown, new_bytes, traits.protection));
   if (aside >= 0) calls.munmap(aside, bytes);
   return taken < 0 ? taken : grown;
 }
@@ -80,16 +124,19 @@ long grow_into_far_memory(Attachment& attachment, uintptr_t address, size_t byte
 uintptr_t EarlyMemory::bottom_of_break() const { return arena_address_ + bytes_of(ProgramBreak::kFirstPage); }
 
 bool EarlyMemory::holds(uintptr_t address) const {
-  return address - bottom_of_break() < break_bytes_ ||
-         std::ranges::any_of(
-             plain_, [&](const PlainMapping& mapping) { return address - mapping.address < mapping.bytes; });
+  return address - bottom_of_break() < break_bytes_ || mapping_at(address) != nullptr;
+}
+
+size_t EarlyMemory::bytes_after(const SystemCall& call) const {
+  if (call.number == SYS_brk && call.arguments[0] > bottom_of_break() + break_bytes_)
+    return call.arguments[0] - bottom_of_break() + mapped_bytes_;
+  if (!maps_what_could_be_far(call)) return 0;
+  return break_bytes_ + mapped_bytes_ + std::min<size_t>(call.arguments[1], kArenaBytes);
 }
 
 bool EarlyMemory::would_be_outgrown_by(const SystemCall& call) const {
-  const size_t most = most_bytes();
-  const size_t left = most - std::min(most, break_bytes_ + mapped_bytes_);
-  if (call.number == SYS_brk) return call.arguments[0] > bottom_of_break() + break_bytes_ + left;
-  return maps_what_could_be_far(call) && (call.arguments[1] > left || unused_entry() == plain_.size());
+  return bytes_after(call) > most_bytes() ||
+         (maps_what_could_be_far(call) && unused_entry() == mappings_.size());
 }
 
 bool EarlyMemory::is_concerned_with(const SystemCall& call) const {
@@ -104,7 +151,7 @@ bool EarlyMemory::is_continued_by(const SystemCall& call) const {
 std::optional<long> EarlyMemory::serve(const SystemCall& call) {
   const auto [address, bytes, third, fourth, fifth, sixth] = call.arguments;
   if (call.number == SYS_brk) return move_break(address);
-  if (call.number == SYS_munmap && is_plain(address, bytes)) mapped_bytes_ -= in_whole_pages(bytes);
+  if (call.number == SYS_munmap && is_known(address, bytes)) mapped_bytes_ -= in_whole_pages(bytes);
   note_change(call);
   return maps_what_could_be_far(call) ? std::optional(map(call.arguments)) : std::nullopt;
 }
@@ -129,8 +176,8 @@ long EarlyMemory::map(const Arguments& arguments) {
     lowest_ = std::min<uintptr_t>(lowest_, address);
     highest_ = std::max(highest_, address + in_whole_pages(arguments[1]));
   }
-  if (arguments[2] == kReadWrite && (arguments[3] & MAP_LOCKED) == 0)
-    remember({static_cast<uintptr_t>(address), arguments[1]});
+  if (arguments[2] != kReadWrite || (arguments[3] & MAP_LOCKED) != 0) any_is_protected_or_locked_ = true;
+  remember({static_cast<uintptr_t>(address), arguments[1]}, {});
   return address;
 }
 
@@ -138,27 +185,44 @@ std::optional<long> EarlyMemory::follow(Attachment& attachment, const SystemCall
   if (mapped_bytes_ == 0 || !is_changed_by(call)) return std::nullopt;
   const auto lock = attachment.host.mutex.lock_or_borrow([&] { return call.number != SYS_mremap; });
   const auto [address, bytes, new_bytes, flags, fifth, sixth] = call.arguments;
-  if (call.number != SYS_mremap || static_cast<int>(flags) != MREMAP_MAYMOVE || !is_plain(address, bytes) ||
+  if (call.number != SYS_mremap || static_cast<int>(flags) != MREMAP_MAYMOVE || !is_known(address, bytes) ||
       new_bytes <= in_whole_pages(bytes)) {
     note_change(call);
     return std::nullopt;
   }
   if (attachment.is_own_process()) attachment.host.mutex.stay_killable();
-  const long grown = grow_into_far_memory(attachment, address, in_whole_pages(bytes), new_bytes);
+  if (!is_one_mapping(address, in_whole_pages(bytes))) return -EFAULT;
+  Traits traits{.advice = mapping_at(address)->advice};
+  if (any_is_protected_or_locked_) {
+    traits.protection = protection_at(address);
+    traits.is_locked = is_locked_at(address);
+    sys(SYS_mprotect, address, bytes, traits.protection | PROT_READ);
+  }
+  const long grown = grow_into_far_memory(attachment, address, in_whole_pages(bytes), new_bytes, traits);
+  if (grown < 0 && traits.protection == PROT_NONE) sys(SYS_mprotect, address, bytes, PROT_NONE);
   if (grown >= 0) forget({address, bytes});
   return grown;
 }
 
-bool EarlyMemory::is_plain(uintptr_t address, size_t bytes) const {
-  return bytes != 0 && address % kPageBytes == 0 &&
-         std::ranges::any_of(plain_, [&](const PlainMapping& mapping) {
-           return bytes <= mapping.bytes && address - mapping.address <= mapping.bytes - bytes;
-         });
+const EarlyMemory::Mapping* EarlyMemory::mapping_at(uintptr_t address) const {
+  const auto known = mappings();
+  const auto found =
+      std::ranges::find_if(known, [&](const Mapping& each) { return each.overlaps({address, 1}); });
+  return found != known.end() ? &*found : nullptr;
+}
+
+bool EarlyMemory::is_known(uintptr_t address, size_t bytes) const {
+  for (uintptr_t next = address; next - address < bytes;) {
+    const Mapping* const mapping = mapping_at(next);
+    if (mapping == nullptr) return false;
+    next = mapping->address + mapping->bytes;
+  }
+  return bytes != 0 && address % kPageBytes == 0;
 }
 
 size_t EarlyMemory::unused_entry() const {
-  return std::ranges::find_if(plain_, [](const PlainMapping& mapping) { return mapping.bytes == 0; }) -
-         plain_.begin();
+  return std::ranges::find_if(mappings_, [](const Mapping& mapping) { return mapping.bytes == 0; }) -
+         mappings_.begin();
 }
 
 std::array<EarlyMemory::Range, 2> EarlyMemory::changed_by(const SystemCall& call) {
@@ -168,7 +232,7 @@ std::array<EarlyMemory::Range, 2> EarlyMemory::changed_by(const SystemCall& call
     case SYS_mmap:
       return {(fourth & MAP_FIXED) != 0 ? named : Range{}};
     case SYS_madvise:
-      return {third != MADV_DONTNEED && third != MADV_FREE && third != MADV_HUGEPAGE ? named : Range{}};
+      return {std::ranges::count(kAdviceOnForks, static_cast<int>(third)) != 0 ? named : Range{}};
     case SYS_mremap:
       if ((fourth & MREMAP_FIXED) != 0) return {named, {fifth, third}};
       if (third > in_whole_pages(bytes)) return {(fourth & MREMAP_MAYMOVE) != 0 ? named : Range{}};
@@ -187,33 +251,57 @@ std::array<EarlyMemory::Range, 2> EarlyMemory::changed_by(const SystemCall& call
 bool EarlyMemory::is_changed_by(const SystemCall& call) const {
   return std::ranges::any_of(changed_by(call), [&](Range range) {
     return range.bytes != 0 &&
-           std::ranges::any_of(plain_, [&](const PlainMapping& mapping) { return mapping.overlaps(range); });
+           std::ranges::any_of(mappings(), [&](const Mapping& mapping) { return mapping.overlaps(range); });
   });
 }
 
 void EarlyMemory::note_change(const SystemCall& call) {
+  const auto [address, bytes, third, fourth, fifth, sixth] = call.arguments;
+  const bool protects = call.number == SYS_mprotect || call.number == SYS_pkey_mprotect;
+  if (address % kPageBytes != 0) return;  // The call will fail.
+  if (call.number == SYS_madvise)
+    return note_advice({address, in_whole_pages(bytes)}, static_cast<int>(third));
+  if (call.number == SYS_mlock || call.number == SYS_mlock2 || (protects && (third & PROT_EXEC) == 0)) {
+    any_is_protected_or_locked_ = true;
+    return;
+  }
   for (const Range range : changed_by(call)) {
     if (range.bytes != 0) forget(range);
   }
 }
 
-// What lies on either side is still plain.
-void EarlyMemory::forget(Range range) {
-  const uintptr_t first = page_start(range.address);
-  const uintptr_t after = in_whole_pages(range.address + range.bytes);
-  for (PlainMapping& mapping : plain_) {
-    if (!mapping.overlaps(range)) continue;
-    const uintptr_t end = mapping.address + mapping.bytes;
-    mapping.bytes = first - std::min<uintptr_t>(first, mapping.address);
-    if (after > first && after < end) remember({after, end - after});
+void EarlyMemory::note_advice(Range range, int advice) {
+  for (const Mapping& mapping : mappings()) {
+    const uintptr_t first = std::max<uintptr_t>(range.address, mapping.address);
+    const uintptr_t end = std::min(range.address + range.bytes, mapping.address + mapping.bytes);
+    if (first >= end) continue;
+    ForkAdvice now = mapping.advice;
+    if (advice == MADV_DONTFORK || advice == MADV_DOFORK) now.nothing = advice == MADV_DONTFORK;
+    if (advice == MADV_WIPEONFORK || advice == MADV_KEEPONFORK) now.zeros = advice == MADV_WIPEONFORK;
+    forget({first, end - first});
+    remember({first, end - first}, now);
   }
 }
 
-void EarlyMemory::remember(Range range) {
+// What lies on either side is still known.
+void EarlyMemory::forget(Range range) {
+  const uintptr_t first = page_start(range.address);
+  const uintptr_t after = in_whole_pages(range.address + range.bytes);
+  for (Mapping& mapping : std::span(mappings_).first(ever_used_)) {
+    if (!mapping.overlaps(range)) continue;
+    const uintptr_t end = mapping.address + mapping.bytes;
+    mapping.bytes = first - std::min<uintptr_t>(first, mapping.address);
+    if (after > first && after < end) remember({after, end - after}, mapping.advice);
+  }
+}
+
+void EarlyMemory::remember(Range range, ForkAdvice advice) {
   const size_t entry = unused_entry();
-  if (entry == plain_.size()) return;
-  plain_[entry].address = range.address;
-  plain_[entry].bytes = in_whole_pages(range.bytes);
+  if (entry == mappings_.size()) return;
+  mappings_[entry].address = range.address;
+  mappings_[entry].advice = advice;
+  mappings_[entry].bytes = in_whole_pages(range.bytes);
+  if (entry == ever_used_) ++ever_used_;
 }
 
 }  // namespace farfence::client

@@ -9,6 +9,12 @@
 
 namespace farfence::client {
 
+// What a child of fork gets of a mapping. The kernel cannot be asked.
+struct ForkAdvice {
+  bool nothing = false;
+  bool zeros = false;
+};
+
 class EarlyMemory {
  public:
   [[nodiscard]] bool holds(uintptr_t address) const;
@@ -20,6 +26,8 @@ class EarlyMemory {
   [[nodiscard]] uintptr_t bottom_of_break() const;
   [[nodiscard]] size_t break_bytes() const { return break_bytes_; }
 
+  // What the process would have after this call, or zero unless that gets it more.
+  [[nodiscard]] size_t bytes_after(const SystemCall& call) const;
   [[nodiscard]] bool would_be_outgrown_by(const SystemCall& call) const;
   [[nodiscard]] bool is_concerned_with(const SystemCall& call) const;
   // Returns nothing unless the call gets more such memory.
@@ -40,33 +48,38 @@ class EarlyMemory {
     size_t bytes = 0;
   };
 
-  // One, or a part of one, that is still as mmap made it, readable and writable. Others stay in mapped_bytes_
-  // for good.
-  struct PlainMapping {
+  // One, or a part of one, that could be far. Others stay in mapped_bytes_ for good.
+  struct Mapping {
     [[nodiscard]] bool overlaps(Range range) const {
       return bytes != 0 && (address - range.address < range.bytes || range.address - address < bytes);
     }
 
     std::atomic<uintptr_t> address = 0;
     std::atomic<size_t> bytes = 0;  // Zero if the entry is unused.
+    std::atomic<ForkAdvice> advice;
   };
 
-  [[nodiscard]] bool is_plain(uintptr_t address, size_t bytes) const;
+  [[nodiscard]] std::span<const Mapping> mappings() const { return std::span(mappings_).first(ever_used_); }
+  [[nodiscard]] const Mapping* mapping_at(uintptr_t address) const;
+  [[nodiscard]] bool is_known(uintptr_t address, size_t bytes) const;
   [[nodiscard]] size_t unused_entry() const;
   long move_break(uintptr_t address);
   long map(const Arguments& arguments);
   static std::array<Range, 2> changed_by(const SystemCall& call);
   [[nodiscard]] bool is_changed_by(const SystemCall& call) const;
   void note_change(const SystemCall& call);
+  void note_advice(Range range, int advice);
   void forget(Range range);
-  void remember(Range range);
+  void remember(Range range, ForkAdvice advice);
 
   uintptr_t arena_address_ = 0;
   size_t break_bytes_ = 0;
   size_t mapped_bytes_ = 0;
   uintptr_t lowest_ = UINTPTR_MAX;  // These two bound the mappings whose place the kernel chose.
   uintptr_t highest_ = 0;
-  std::array<PlainMapping, 32> plain_{};
+  std::array<Mapping, 512> mappings_{};
+  std::atomic<size_t> ever_used_ = 0;
+  std::atomic<bool> any_is_protected_or_locked_ = false;  // Or once was.
 };
 
 }  // namespace farfence::client

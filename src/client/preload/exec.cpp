@@ -107,7 +107,7 @@ Prospect examine_at(int directory, const char* path) {
   std::array<char, 16> number{};
   std::to_chars(number.begin(), number.end(), directory);
   return examine_program(
-      Message({"/proc/self/fd/", number.data(), path[0] == '\0' ? "" : "/", path}).c_str());
+      Message({"/proc/thread-self/fd/", number.data(), path[0] == '\0' ? "" : "/", path}).c_str());
 }
 
 // Under no_new_privs, some kernels give a new program its real ids, which may be the greater.
@@ -131,13 +131,22 @@ bool may_take_other_ids() {
          (sets[0].permitted & (CAP_TO_MASK(CAP_SETUID) | CAP_TO_MASK(CAP_SETGID))) != 0;
 }
 
+Message why_ids_matter(const char* path) {
+  return Message({path, " ignores the preload library while the real and effective ids differ"});
+}
+
+// A search of PATH tries files that do not exist.
+void notice_if_ids_differ(const char* path) {
+  if (do_ids_differ() && (path[0] != '/' || sys(SYS_access, path, F_OK) != -ENOENT))
+    complain_for_new_program({why_ids_matter(path).view(), ", so its heap stays local"});
+}
+
 Prospect prospect_of(int directory, const char* path) {
   using enum Prospect::Kind;
   Prospect prospect = examine_at(directory, path);
   if (prospect.kind == refused) return prospect;
   if (do_ids_differ()) {
-    prospect = {local,
-                Message({path, " ignores the preload library while the real and effective ids differ"})};
+    prospect = {local, why_ids_matter(path)};
     if (may_exec_reset_ids()) prospect.kind = refused;
   } else if (const long result = loaders_error_for(own_library); result < 0 && prospect.kind == paged) {
     prospect = {refused, Message({path, " could not load ", own_library, ": ", cause_of(result)})};
@@ -195,8 +204,10 @@ long handle_exec(const SystemCall& call) {
   const size_t path_at = path_index_of(call);
   const int directory = call.number == SYS_execveat ? static_cast<int>(call.arguments[0]) : AT_FDCWD;
   const auto* path = reinterpret_cast<const char*>(call.arguments[path_at]);
-  if (!has_run_filter())
+  if (!has_run_filter()) {
+    notice_if_ids_differ(path);
     return exec_in_run(call.number, call.arguments, path_at + 2, may_preload(directory, path));
+  }
   Prospect prospect = prospect_of(directory, path);
   if (prospect.kind == Prospect::Kind::refused) return refuse(prospect.reason);
   std::optional<LegacyLayoutForExec> layout;
@@ -211,8 +222,7 @@ long handle_exec(const SystemCall& call) {
       return refuse(
           prospect.reason.append({". Its ids must be guarded, but farfence ", failure->reason.view()}));
   }
-  if (layout && do_ids_differ())
-    complain_for_new_program({prospect.reason.view(), ", so its heap stays local"});
+  if (layout) notice_if_ids_differ(path);
   return exec_in_run(call.number, call.arguments, path_at + 2, /*preloaded=*/true);
 }
 

@@ -64,8 +64,12 @@ void attach_now() {
 }
 
 bool ends_being_small(const SystemCall& call) {
-  return must_attach_before(call) ||
-         (is_from_loader(call) ? may_make_unseen_calls(call) : early_memory.would_be_outgrown_by(call));
+  constexpr size_t kMostBytesWithoutPlace = 3 << 20;  // Ample for a shell.
+  if (must_attach_before(call)) return true;
+  if (is_from_loader(call)) return may_make_unseen_calls(call);
+  return early_memory.would_be_outgrown_by(call) ||
+         (early_memory.bytes_after(call) > kMostBytesWithoutPlace &&
+          !has_place_for_small_heap(runs_invitation));
 }
 
 // A child of vfork could attach only its parent's memory, and is about to exec. What it loads stays in the

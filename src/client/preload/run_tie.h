@@ -7,6 +7,8 @@ namespace farfence::client {
 
 // At a program's start. It also closes the descriptor that the last program has left.
 void tie_to_run(const Invitation& invitation);
+// It takes one, if it has none and one is free.
+bool has_place_for_small_heap(const Invitation& invitation);
 // Once the process has attached, since the daemon then watches it and its children.
 void untie_from_run();
 

@@ -9,12 +9,13 @@ import pytest
 
 import manual
 from local_cluster import BUILD, execute
-from machines import KILL, MBIND, PROCESS_MADVISE, after, faking
+from machines import IO_SETUP, IOCTL, KILL, MBIND, PROCESS_MADVISE, after, faking
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 SWEEPER = BUILD / "tests/programs/sweeper"
 POLL, LSEEK, SCHED_YIELD, NANOSLEEP, SECCOMP = 7, 8, 24, 35, 317
+CLONE, IO_SUBMIT, PIDFD_OPEN, CLOSE_RANGE = 56, 209, 434, 436
 # It may still read the checkout.
 AS_NOBODY = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups", "--inh-caps=+dac_override",
              "--ambient-caps=+dac_override"]
@@ -86,7 +87,9 @@ def test_one_that_fails_a_needed_call_has_it_named(filtered_run):
     assert result.returncode != 0 and "nanosleep is forbidden" in result.stderr
 
 
-@pytest.mark.known_bug("late-attaching-is-unsafe", shows="it was let start")
-def test_so_does_one_that_fails_a_call_of_attaching(cluster):
-    result = execute([*faking(SECCOMP, error=errno.EPERM), *cluster.prefix(), "true"], check=False)
-    assert result.returncode != 0, "it was let start"
+@pytest.mark.parametrize("error", [errno.EPERM, KILL])
+def test_so_does_one_that_fails_a_call_of_attaching(cluster, error):
+    for call in SECCOMP, CLONE, CLOSE_RANGE, PIDFD_OPEN, IOCTL, IO_SETUP, IO_SUBMIT:
+        result = execute(["prlimit", "--core=0", *faking(call, error=error), *cluster.prefix(), "true"], check=False)
+        assert result.returncode != 0, f"it was let start without call {call}"
+        assert error == KILL or "is forbidden" in result.stderr

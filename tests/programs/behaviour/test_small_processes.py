@@ -1,5 +1,7 @@
 """A small process is not paged, and starts whatever Linux would. What it starts is far once it is large."""
 
+import errno
+import fcntl
 import json
 import os
 import shutil
@@ -10,11 +12,14 @@ import tempfile
 
 import pytest
 
+from cgroups import MemoryCgroup, made_or_skipped
 from local_cluster import BUILD, Cluster, MiB, execute, wait_until
+from machines import faking
 from test_cases import QUOTA, assert_passed, list_cases, run_cases
 from test_loaded_code import compile_c
 from test_static_children import static_program
 
+FCNTL = 72
 EARLY = BUILD / "tests/programs/early_behaviour"
 LAUNCHERS = {"sh": ["sh", "-c", '"$@"; exit', "sh"], "bash": ["bash", "-c", '"$@" | cat', "bash"],
              "python": ["/usr/bin/python3", "-Sc", "import json, subprocess, sys; subprocess.run(sys.argv[1:])"]}
@@ -190,7 +195,6 @@ def test_a_break_beside_the_executable_is_refused_with_the_remedy(cluster, tmp_p
     cluster.run([program], heap="local")
 
 
-@pytest.mark.known_bug("small-processes-heap-stays-local", shows="it is local")
 def test_an_early_mapping_that_was_once_protected_grows_into_far_memory(cluster, tmp_path):
     program = compile_c(tmp_path / "grower", """
         #define _GNU_SOURCE
@@ -202,3 +206,83 @@ def test_an_early_mapping_that_was_once_protected_grows_into_far_memory(cluster,
           return mremap(early, 1 << 20, 256 << 20, MREMAP_MAYMOVE) == MAP_FAILED ? 7 : 0;
         }""")
     assert cluster.run([program], commit_limit="64M", check=False).returncode == 7, "it is local"
+
+
+GROWER = """
+    #define _GNU_SOURCE
+    #include <errno.h>
+    #include <stdio.h>
+    #include <sys/mman.h>
+    #include <sys/wait.h>
+    #include <unistd.h>
+    enum { SIZE = 1 << 16, WRITABLE = PROT_READ | PROT_WRITE };
+    int main(void) {
+      char* early = mmap(0, SIZE, WRITABLE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+      early[SIZE - 1] = 7;
+      %s;
+      char* grown = mremap(early, SIZE, 2 * SIZE, MREMAP_MAYMOVE);
+      if (grown == MAP_FAILED) return !printf("error %%d", errno);
+      fputs((long)grown >> 40 == 0x68 ? "" : "it is local", stderr);
+      int ends[2], status = pipe(ends);
+      for (char* half = grown; half < grown + 2 * SIZE; half += SIZE) {
+        printf("readable %%zd, ", write(ends[1], half, 1));
+        printf("writable %%d, locked %%d; ", getentropy(half, 1), msync(half, SIZE, MS_INVALIDATE));
+      }
+      mprotect(grown, SIZE, PROT_READ);
+      if (fork() == 0) _exit(write(ends[1], grown, 1) < 0 ? 1 : grown[SIZE - 1]);
+      wait(&status);
+      printf("it has %%d, and its child %%d", grown[SIZE - 1], status);
+    }"""
+
+
+@pytest.mark.parametrize("change", [
+    "mprotect(early, SIZE, PROT_READ)", "mprotect(early, SIZE, PROT_NONE)", "mprotect(early, 4096, PROT_READ)",
+    "mlock(early, SIZE)", "mlock(early, SIZE); munlock(early, SIZE)", "madvise(early, SIZE, MADV_SEQUENTIAL)",
+    "madvise(early, SIZE, MADV_DONTFORK)", "madvise(early, SIZE, MADV_WIPEONFORK)",
+    "madvise(early + 4096, 4096, MADV_DONTFORK)",
+    "madvise(early + 4096, 4096, MADV_DONTFORK); madvise(early, SIZE, MADV_DOFORK)"])
+def test_it_keeps_its_protection_lock_and_advice_as_it_grows(cluster, tmp_path, change):
+    program = compile_c(tmp_path / "grower", GROWER % change)
+    result = cluster.run([program])
+    assert (result.stdout, result.stderr) == (execute([program]).stdout, "")
+
+
+def test_hundreds_of_tiny_mappings_leave_it_small(cluster):
+    script = ("import mmap; kept = [mmap.mmap(-1, 4096, mmap.MAP_PRIVATE) for _ in range(300)];"
+              "print(open('/proc/self/status').read())")
+    assert "Threads:\t1\n" in cluster.run(["/usr/bin/python3", "-Sc", script]).stdout
+
+
+@pytest.mark.parametrize("command", [fcntl.F_SETSIG, fcntl.F_GETSIG])
+def test_exec_leaks_no_descriptor_under_a_filter_on_fcntl(cluster, command):
+    listing = [*faking(FCNTL, command, errno.EPERM), "env", "env", "ls", "/proc/self/fd"]
+    assert cluster.run(listing).stdout == execute(listing).stdout
+
+
+@needs_root
+def test_what_it_starts_after_setegid_does_not_leave_the_run_in_silence(cluster):
+    script = "import os; os.setegid(4101); os.execvp('true', ['true'])"
+    assert cluster.run(["/usr/bin/python3", "-Sc", script]).stderr.count("its heap stays local") == 1
+
+
+def test_many_small_heaps_do_not_overfill_a_cgroup(tmp_path):
+    workers = compile_c(tmp_path / "workers", """
+        #include <stdlib.h>
+        #include <sys/wait.h>
+        #include <unistd.h>
+        int main(void) {
+          for (int worker = 0, status; worker < 48; ++worker) {
+            int filled[2];
+            if (pipe(filled) == 0 && fork() == 0) {  /* The next begins once this one is full. */
+              close(filled[1]);
+              if (read(filled[0], &status, 1) == 1) continue;
+              return 1;
+            }
+            volatile char* heap = malloc(7 << 20);
+            for (int at = 0; at < 7 << 20; at += 4096) heap[at] = 1;
+            return write(filled[1], "", 1) != 1 || wait(&status) < 0 || status != 0;
+          }
+        }""")
+    with made_or_skipped(MemoryCgroup, 288) as cgroup, Cluster(cache="32M", donor_size="1G") as cluster:
+        result = execute([*cluster.prefix(), workers], preexec_fn=cgroup.enter, check=False, timeout=120)
+        assert (cgroup.kills(), result.returncode) == (0, 0)
