@@ -27,4 +27,6 @@ The library must keep handlers out of its calls, and blocking is the only way th
 | The library alone | It has no stand-ins, so a handler that another thread set meanwhile would run inside the call |
 
 We tried leaving ignored real-time signals unblocked. A thread gave one a handler and queued it four times while another made memory calls. They came out of order in 82 of 300 rounds, against none before, so it was undone.
+A second attempt sent the signal again to the thread's own queue, which Linux empties first. Nothing was interrupted, and signals for the process kept their order in all 300 rounds. But those from `pthread_sigqueue` share that queue, and lost it in 140, against none before.
+Linux cannot put a signal back at the head of a queue, so this was undone too.
 `RealTimeSignal.InterruptsNobodyIfItIsIgnored` is expected to fail.

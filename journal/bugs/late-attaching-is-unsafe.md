@@ -1,4 +1,4 @@
-# Late attaching went wrong in handlers, sandboxes and children of `vfork` (partly open)
+# Late attaching went wrong in handlers, sandboxes and children of `vfork`
 
 **Found by** a model that tested 0.6.0.
 
@@ -17,6 +17,9 @@
 
 **Cause.** The rule for attaching lay in several places, and each took something for granted that holds only at a program's start.
 
-**Cost.** Two more system calls for each memory call of a small process. `farfence run` tries only the calls that paging needs later. A filter that forbids one of attaching itself, such as `seccomp`, still stops the program only when it grows. Its test is expected to fail.
+**Cost.** Two more system calls for each memory call of a small process. A run whose filter forbids a call of attaching is refused, even if it would have stayed small.
 
-**Test.** `Small.*` and the other tests in `tests/programs/behaviour/test_small_processes.py`, and `test_a_filter_that_would_kill_later_kills_at_the_start`.
+**The calls of attaching.** We forbade each call that the library names, in turn, by an error and by a kill. A program started and died later without `seccomp`, `clone`, `close_range`, `pidfd_open`, `ioctl`, `io_setup`, `io_submit`, `chdir`, `getuid` or `sigaltstack`. `farfence run` now tries those too.
+It does not try `exit`, `getpid` or `gettid`, without which no threaded program runs. Nor does it see a filter that a program of the run installs for what it starts: a trial at each `exec` would kill sandboxed helpers that never grow.
+
+**Test.** `Small.*` and the other tests in `tests/programs/behaviour/test_small_processes.py`, and `test_a_filter_that_would_kill_later_kills_at_the_start` and `test_so_does_one_that_fails_a_call_of_attaching`.

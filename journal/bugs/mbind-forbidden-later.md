@@ -1,8 +1,12 @@
-# A program that forbids itself `mbind` can be killed (open)
+# A program that forbids itself `mbind` can be killed (partly open)
 
 **Found** by reading, and shown by a model that tested 0.4.0. An ordinary user's program puts a filter that forbids `mbind` on all its threads. No dirty page can then be [tested](../held-pages.md) and leave, and it is killed once it outgrows its quota.
 
-**Not fixed.** Evicting untested could lose a read silently. Refusing every `SECCOMP_FILTER_FLAG_TSYNC` would stop sandboxes that work today, such as QEMU's. Refusing only the harmful filters means interpreting them, which we did not build.
+**Fix,** for a call through libc in a run. A lone thread's first filter reaches the evictor only as [a copy that spares its calls](evictor-outside-the-sandbox.md). Any other filter for all threads gets `EPERM` and a message, if it or an earlier one forbids `mbind` by its number.
+
+**Cost.** Such a filter is refused even in a program that would never have outgrown its quota.
+
+**Not fixed** for a raw call, the library alone, or a later filter that looks at `mbind`'s arguments. Evicting untested could lose a read silently. Refusing every `SECCOMP_FILTER_FLAG_TSYNC` would stop sandboxes that work today, such as QEMU's.
 
 A second look, by reading, found no way that is both safe and harmless:
 
@@ -14,6 +18,6 @@ A second look, by reading, found no way that is both safe and harmless:
 
 The program's standard error [names the cause](silent-kill.md).
 
-**Test.** `test_a_program_that_forbids_itself_mbind` in `tests/programs/behaviour` is expected to fail.
+**Tests.** `test_a_lone_thread_may_forbid_all_threads_a_call_of_paging` and the next, in `tests/system/test_evictors_sandbox.py`. `test_a_program_that_forbids_itself_mbind` in `tests/programs/behaviour` makes a raw call, and is expected to fail.
 
 Trying calls at the start does not help, since this filter comes later.

@@ -9,10 +9,10 @@ The overdraft alone was our first attempt, and the freeze came back in one run o
 
 **Cost.** strace no longer sees the evictor. Each start and `fork` reads `/proc/thread-self/status` once more.
 
-**Still open.** The evictor is traced if the tracer has another name ([gdb-breakpoint-kills-evictor.md](gdb-breakpoint-kills-evictor.md)), if it attaches to a running program, or if the process has a seccomp filter that is not ours. Such a filter may be the tracer's own, and would fail an untraced thread's calls.
+**Still open.** The evictor is traced if the tracer has another name ([gdb-breakpoint-kills-evictor.md](gdb-breakpoint-kills-evictor.md)), if it attaches to a running program, or if it was given `--seccomp-bpf`, since that filter would fail an untraced thread's calls. At first we took any foreign filter for strace's, so it hung in every container. Its command line now decides.
 A page that is half evicted can then still freeze both.
 
 A model later showed that an untraced evictor is not enough. strace can stop one thread while it has the turn to drop pages, or holds a range, and then read a buffer that must wait for that thread.
 So `strace -f` can hang with any threaded program that frees memory. No fix has been tried.
 
-**Tests.** `test_a_tracer_that_follows_threads_and_reads_their_buffers` and `test_a_stopped_process_can_be_read` in `tests/programs/behaviour`. `test_such_a_tracer_under_a_foreign_filter` is expected to fail.
+**Tests.** `test_a_tracer_that_follows_threads_and_reads_their_buffers` and `test_a_stopped_process_can_be_read` in `tests/programs/behaviour`. `test_such_a_tracer_under_a_foreign_filter` stands for a container. `test_such_a_tracer_with_a_filter_of_its_own` is expected to fail.
