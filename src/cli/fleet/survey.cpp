@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "base/geometry.h"
@@ -46,6 +47,20 @@ auto is_about(const Node& node) {
     if (!node.identity.empty()) return entry.at("identity") == node.identity;
     return entry.at("address") == address && (node.address != Address{} || entry.at("name") == node.name);
   };
+}
+
+// A donor that has missed a host's move still lists the old address. That is no second host.
+void drop_left_addresses(std::vector<Node>& hosts,
+                         const std::map<std::string, std::set<std::string>>& addresses) {
+  std::set<std::string> left;
+  for (const Node& host : hosts) left.insert(host.seen_at.begin(), host.seen_at.end());
+  for (const auto& [identity, seen_at] : addresses) {
+    if (std::ranges::count(hosts, identity, &Node::identity) != 0) continue;
+    for (const std::string& address : seen_at) left.erase(address);
+  }
+  std::erase_if(hosts, [&](const Node& host) {
+    return host.identity.empty() && !host.local_pid && left.contains(net::to_string(host.address));
+  });
 }
 
 // A host that runs keeps its plain name.
@@ -112,6 +127,7 @@ void account_for_owners(Survey& survey) {
         {.name = owner->at("name"), .status = fail("{}", cause), .identity = identity, .role = "host"});
   }
   for (Node& host : hosts) host.seen_at = addresses[host.identity];
+  drop_left_addresses(hosts, addresses);
   tell_namesakes_apart(hosts);
 }
 
@@ -164,6 +180,24 @@ std::optional<std::string> Views::ailment_of(const Node& donor) const {
   }
   if (hosts.empty()) return std::nullopt;
   return fmt::format("{} is {} (seen from {})", donor.name, ailment, some_of(hosts));
+}
+
+std::vector<std::string> cuts_between_donors(const Survey& survey, const Node* except) {
+  constexpr double kSilentSeconds = 15;  // Donors call each other every ten or eleven.
+  const auto counts = [&](const Node& donor) {
+    return &donor != except && donor.status && donor.status->value("uptime_seconds", 0.0) > kSilentSeconds;
+  };
+  std::vector<std::string> cuts;
+  for (const Node& witness : survey.donors | std::views::filter(counts)) {
+    std::set<std::string> heard{witness.name};
+    for (const Json& entry : list_of(witness, "donors")) {
+      if (entry.value("seconds_since_heard", 0.0) <= kSilentSeconds) heard.insert(entry.at("name"));
+    }
+    for (const Node& other : survey.donors | std::views::filter(counts)) {
+      if (!heard.contains(other.name)) cuts.push_back(witness.name + " to " + other.name);
+    }
+  }
+  return cuts;
 }
 
 std::vector<Node> accepting_donors(const Survey& survey, const Node* except) {

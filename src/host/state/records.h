@@ -128,6 +128,8 @@ struct PartitionRecord {
   std::atomic<bool> may_have_lost_pages;  // Until then no version says so.
   std::atomic<int64_t> stored_pages;      // With a version. For status: a kill may leave it one off.
   alignas(64) std::array<std::byte, 256> unjudged_reports;  // See RemovalWatch.
+  std::atomic<Instant> patrolled_at;                        // See ReadBack. Zero until the patrol begins.
+  std::atomic<Extent> next_to_patrol;
   alignas(1024) MemberRecord member;
   // Of `extents`. Never cleared.
   alignas(1024) std::array<std::atomic<bool>, kArenaExtents / kGroupExtents> groups_used;
@@ -144,6 +146,8 @@ struct PartitionRecord {
   }
 };
 
+// Whether it names a version or a donor that the host's record lacks.
+bool is_newer(const PartitionRecord& record, const HostRecord& host);
 // False if the file system is full.
 [[nodiscard]] bool back_extents(PartitionRecord& record, std::span<const Extent> ascending);
 // A daemon that dies must unmap its records before the next can start, which takes a second for every 4 TiB.
