@@ -93,17 +93,19 @@ void Readers::start_thread() {
   threads_.emplace_back([this, index = threads_.size()] { work(index); });
 }
 
+void Readers::try_to_start_thread() try {
+  require_room_for_thread();
+  start_thread();
+} catch (const std::system_error&) {
+  return;  // Out of threads. It makes do with those that it has.
+}
+
+// Threads start one after another, and each gets requests only once it has a heap.
 void Readers::follow_load() {
   if (wanted_ == sharing_) return;
-  size_t count = std::min<size_t>(wanted_, most_threads(options_.traffic));
-  try {
-    while (threads_.size() < count) {
-      require_room_for_thread();
-      start_thread();
-    }
-  } catch (const std::system_error&) {
-    count = threads_.size();  // Out of threads. It makes do with those that it has.
-  }
+  const size_t wanted = std::min<size_t>(wanted_, most_threads(options_.traffic));
+  if (threads_.size() < wanted && threads_.size() == working_) try_to_start_thread();
+  const size_t count = std::min<size_t>(wanted, working_);
   if (count != sharing_ && listener_.use_sockets(options_.traffic, count)) sharing_ = count;
 }
 
@@ -124,7 +126,7 @@ Duration Readers::spin_after(const net::Request& read, Instant now) {
 }
 
 void Readers::work(size_t index) {
-  begin_thread(options_.thread_name);
+  if (!begin_thread(options_.thread_name) && index != 0) return;
   set_precedence(options_.precedence);
   const auto port = listener_.open_port_at(options_.traffic, index);
   Intake intake(*port);
@@ -133,6 +135,8 @@ void Readers::work(size_t index) {
   Spinner spinner;
   LatestRead latest;
   VitalStep step;
+  ++working_;
+  count_changed_.set();
   for (Instant began = clock_now(); !stopping_; step.renew(began)) {
     if (index == 0 && count.wanted(began) != wanted_) {
       wanted_ = count.wanted(began);

@@ -33,7 +33,7 @@ class Readers {
   // How many this process's cores allow.
   static uint32_t most_threads(Traffic traffic);
 
-  // Starts the first thread. That sets `count_changed` when `follow_load` should be called.
+  // Starts the first thread. Threads set `count_changed` when `follow_load` should be called.
   Readers(const Options& options, net::Listener& listener, Crowding& crowding, const Event& count_changed,
           Saturation& saturation, Serve serve);
   ~Readers();
@@ -43,6 +43,7 @@ class Readers {
 
  private:
   void start_thread();
+  void try_to_start_thread();
   [[nodiscard]] bool may_spin(size_t index, Instant now) const;
   Duration spin_after(const net::Request& read, Instant now);
   void work(size_t index);
@@ -54,6 +55,7 @@ class Readers {
   Saturation& saturation_;
   const Serve serve_;
   std::atomic<size_t> wanted_ = 1;
+  std::atomic<size_t> working_ = 0;
   std::atomic<size_t> sharing_ = 1;
   std::atomic<bool> stopping_ = false;
   Event stopped_;

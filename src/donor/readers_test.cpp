@@ -1,7 +1,10 @@
 #include "donor/readers.h"
 
+#include <dlfcn.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
+#include <fstream>
 #include <map>
 
 #include "donor/backlog.h"
@@ -51,33 +54,39 @@ TEST(Backlog, AFloodLosesOnlyItsOwnRequests) {
   EXPECT_EQ(pages[2], 1U);
 }
 
-TEST(Readers, AQuietHostDoesNotWaitBehindAFlood) {
-  constexpr uint64_t kFlood = 150;
-  const auto listener =
-      net::Listener::create(
-          {.cluster_keys = net::kTestClusterKey, .address = {net::kLoopbackIp, 0}, .urgent_sockets = 1})
-          .value();
-  const auto control = listener->open_port(Traffic::control);
-  net::TestCaller flooder;
-  net::TestCaller quiet;
-  const auto send = [&](net::TestCaller& host, Traffic traffic, uint64_t id) {
+class Reading : public testing::Test {
+ protected:
+  void send(net::TestCaller& host, Traffic traffic, uint64_t id) const {
     host.port->send(listener->address(), traffic, wire::Writer().put(wire::Header{.id = id}).bytes(), {});
-  };
-  for (net::TestCaller* host : {&flooder, &quiet}) {
-    send(*host, Traffic::control, 0);
-    ASSERT_TRUE(net::eventually([&] {
-      host->collect();
-      return control->receive().has_value();
-    }));
   }
-  for (uint64_t id = 1; id <= kFlood; ++id) send(flooder, Traffic::urgent, id);
-  send(quiet, Traffic::urgent, 0);
+  bool connect(net::TestCaller& host) const {
+    send(host, Traffic::control, 0);
+    return net::eventually([&] {
+      host.collect();
+      return control->receive().has_value();
+    });
+  }
 
-  std::atomic<uint64_t> served = 0;
-  std::atomic<uint64_t> quiet_hosts_place = 0;
+  const std::unique_ptr<net::Listener> listener =
+      net::Listener::create(
+          {.cluster_keys = net::kTestClusterKey, .address = {net::kLoopbackIp, 0}, .urgent_sockets = 2})
+          .value();
+  const std::unique_ptr<net::ListenerPort> control = listener->open_port(Traffic::control);
   Crowding crowding;
   const Event count_changed;
   Saturation saturation;
+  std::atomic<uint64_t> served = 0;
+};
+
+TEST_F(Reading, AQuietHostDoesNotWaitBehindAFlood) {
+  constexpr uint64_t kFlood = 150;
+  net::TestCaller flooder;
+  net::TestCaller quiet;
+  ASSERT_TRUE(connect(flooder) && connect(quiet));
+  for (uint64_t id = 1; id <= kFlood; ++id) send(flooder, Traffic::urgent, id);
+  send(quiet, Traffic::urgent, 0);
+
+  std::atomic<uint64_t> quiet_hosts_place = 0;
   const Readers readers({Traffic::urgent, "reader", Precedence::ordinary, 1}, *listener, crowding,
                         count_changed, saturation,
                         [&](net::ListenerPort&, const net::Request& request, Traffic, Instant) {
@@ -87,6 +96,44 @@ TEST(Readers, AQuietHostDoesNotWaitBehindAFlood) {
                         });
   ASSERT_TRUE(net::eventually([&] { return quiet_hosts_place != 0 && served == kFlood + 1; }));
   EXPECT_LT(quiet_hosts_place, kFlood / 2);
+}
+
+// Its stack stands in for whatever takes the room after that has been checked.
+void leave_next_thread_no_heap() {
+  constexpr size_t kStackBytes = 256 << 20;
+  pthread_attr_t defaults;
+  FARFENCE_CHECK(pthread_attr_init(&defaults) == 0 &&
+                 pthread_attr_setstacksize(&defaults, kStackBytes) == 0 &&
+                 pthread_setattr_default_np(&defaults) == 0);
+  size_t mapped_pages = 0;
+  std::ifstream("/proc/self/statm") >> mapped_pages;
+  const rlimit limit{(mapped_pages + 1) * kPageBytes + kStackBytes, RLIM_INFINITY};  // With a guard page.
+  FARFENCE_CHECK(setrlimit(RLIMIT_AS, &limit) == 0);
+}
+
+TEST_F(Reading, AThreadThatGetsNoHeapIsDoneWithout) {
+  if (dlsym(RTLD_DEFAULT, "__asan_init") != nullptr) GTEST_SKIP() << "it takes glibc's malloc";
+  if (Readers::most_threads(Traffic::urgent) == 1) GTEST_SKIP() << "it takes three cores";
+  const auto serve_in_the_last_of_the_address_space = [&] {
+    net::TestCaller host;
+    FARFENCE_CHECK(connect(host));
+    Readers readers({Traffic::urgent, "reader", Precedence::ordinary, /*most_busy=*/1e-9}, *listener,
+                    crowding, count_changed, saturation,
+                    [&](net::ListenerPort&, const net::Request&, Traffic, Instant) {
+                      ++served;
+                      return wire::Kind::read;
+                    });
+    for (uint64_t id = 1; id <= 100; ++id) {
+      send(host, Traffic::urgent, id);
+      FARFENCE_CHECK(net::eventually([&] { return served == id; }));
+      if (id == 1) leave_next_thread_no_heap();
+      readers.follow_load();
+      std::this_thread::sleep_for(1ms);
+    }
+    std::_Exit(0);
+  };
+  GTEST_FLAG_SET(death_test_style, "threadsafe");  // A new process has no heaps of ended threads.
+  EXPECT_EXIT(serve_in_the_last_of_the_address_space(), testing::ExitedWithCode(0), "");
 }
 
 class Counting : public testing::Test {
