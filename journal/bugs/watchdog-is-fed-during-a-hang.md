@@ -13,3 +13,4 @@ A worker is excused while it visits a process. Any user can hold one up there, a
 **Cost.** One wake-up a second for each such thread.
 
 **Tests.** `test_a_daemon_reports_to_the_watchdog_only_while_no_thread_hangs` in `tests/faults/hosts/test_daemon_health.py`, and `tests/faults/hosts/test_stuck_processes.py` for the excuse.
+The first once allowed 6 s for the reports to end, and then 60 s, which is twice the watchdog's period. It now allows six reports, a count that a busy machine cannot raise. One or two come.

@@ -70,8 +70,10 @@ def test_a_daemon_reports_to_the_watchdog_only_while_no_thread_hangs(make_rig, n
         job = Actor(rig, "job", "fill 32", "read", limit="4M")
         wait_until(lambda: manager.watchdog_reports > 3, PATIENCE, what="an idle daemon to go on reporting")
         with stopped(rig.pid(node), threads):
+            before_the_hang = manager.watchdog_reports
             job.tell("read")
-            assert holds_within(PATIENCE, lambda: not reports_within(3)), "it still reports that it is well"
+            while reports_within(3):  # It reports once a second at most, so a busy machine cannot raise the count.
+                assert manager.watchdog_reports - before_the_hang <= 6, "it still reports that it is well"
         assert reports_within(PATIENCE)
         assert job.answer() == 0
 
