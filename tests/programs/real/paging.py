@@ -22,15 +22,20 @@ def run_far(job: Job, native: Trial, cluster: Cluster, limit: int | None, kill_a
     trial = replace(native, prefix=cluster.prefix(name=job.name, limit=limit), seconds=0)
     outcome = Outcome()
     misses: dict[int, int] = {}
+
+    def sample() -> None:
+        partitions = cluster.partitions(job.name)
+        misses.update((partition["pid"], partition["misses"]) for partition in partitions)
+        outcome.misses = sum(misses.values())
+        resident_bytes = sum(partition["resident_bytes"] for partition in partitions)
+        outcome.peak_resident_bytes = max(outcome.peak_resident_bytes, resident_bytes)
+
     with ThreadPoolExecutor(1) as pool:
         running = pool.submit(job.run, trial)
         while not wait([running], sample_seconds).done:
-            partitions = cluster.partitions(job.name)
-            misses.update((partition["pid"], partition["misses"]) for partition in partitions)
-            outcome.misses = sum(misses.values())
-            resident_bytes = sum(partition["resident_bytes"] for partition in partitions)
-            outcome.peak_resident_bytes = max(outcome.peak_resident_bytes, resident_bytes)
+            sample()
             if kill_at_misses is not None and outcome.misses >= kill_at_misses:
                 cluster.kill(max(cluster.status()["donors"], key=lambda donor: donor["committed_bytes"])["name"])
+                sample()  # The job has gone on meanwhile.
                 outcome.misses_at_kill, kill_at_misses = outcome.misses, None
     return replace(outcome, output=running.result(), seconds=trial.seconds)

@@ -20,10 +20,10 @@ def test_output_is_native(job, make_cluster, tmp_path):
     assert calm.output == expected
     assert calm.misses > 0
 
-    for _ in range(4):  # A short job can make all its misses between two samples.
+    for latency in "3us", "100us", "1ms", "5ms":  # On a fast link, a short job can end before the kill lands.
+        cluster = make_cluster(**CLUSTER, latency=latency)
         disturbed = run_far(job, native, cluster, limit, kill_at_misses=1 + calm.misses // 4)
         assert disturbed.output == expected
         if disturbed.misses_at_kill is not None and disturbed.misses > disturbed.misses_at_kill:
             return
-        cluster = make_cluster(**CLUSTER)
     pytest.fail("the job never missed after a donor's death")
