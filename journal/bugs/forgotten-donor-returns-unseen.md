@@ -13,3 +13,4 @@ A daemon that has been told to forget a donor also ignores hearsay of that store
 **Still open.** A daemon that starts later knows nothing of the command, so the operator must still repeat it, as its message says. The list of members cannot stand in, because it marks the old address of a twin as forgotten too, and no loss may be declared without that one.
 
 **Tests.** `test_a_donor_that_a_host_knows_only_by_hearsay_can_be_forgotten` and `test_a_forgotten_donor_comes_back_only_by_answering`, in `tests/faults/reports/test_forgetting.py`.
+`test_a_host_daemon_that_starts_later_keeps_no_room_for_a_forgotten_donor`, in `tests/faults/reports/test_members.py`, is expected to fail.

@@ -4,7 +4,9 @@ import json
 
 import pytest
 
+from fleets import holds_within
 from local_cluster import execute, wait_until
+from record import PATIENCE
 from repair.test_rescue import OneSeed
 from reports.test_unseen_nodes import problem
 
@@ -92,3 +94,19 @@ def test_a_file_that_is_not_the_fleets_is_ignored(own_network, make_cluster, spo
     file.write_text(spoil(file.read_text()))
     rig.start_node("donor0", empty=True)
     wait_until(lambda: states(rig) == {"donor0": "up"} and warning in rig.logs()["donor0"])
+
+
+@pytest.mark.known_bug("forgotten-donor-returns-unseen", shows="it keeps room for donor2")
+def test_a_host_daemon_that_starts_later_keeps_no_room_for_a_forgotten_donor(make_rig):
+    """Another donor misses the command."""
+    rig = make_rig(donors=2, donor_mib=64)
+    rig.add_donor(64)
+    await_saved(rig)
+    rig.kill(rig.donors.pop())  # So it is no seed either.
+    rig.pause("donor1")
+    wait_until(lambda: rig.cli("forget", "donor2", "--force", check=False).returncode == 0, PATIENCE)
+    wait_until(lambda: "donor2" not in rig.members_on_disk("host0"))
+    rig.resume("donor1")
+    rig.restart("host0")
+    rig.await_health()
+    assert not holds_within(10, lambda: rig.node("host0").get("unheard_donors")), "it keeps room for donor2"

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from calls.test_commit_on_touch import do, start
-from fleets import await_memory, holds_within, loads, lose
+from fleets import assert_repaired, await_memory, holds_within, loads, lose
 from local_cluster import BUILD, MiB
 from runs import ask, next_line, tell
 from upgrades.test_rolling_upgrade import EARLIER_BUILD, Machines, release_of
@@ -63,6 +63,18 @@ def test_a_pool_that_fits_only_by_sharing_goes_on(rig, old, goes_back):
     assert sum(loads(rig).values()) < before + 56
     do(parent, *6 * ["reap()"])
     finish_pool(parent, 56, 0)
+
+
+@pytest.mark.parametrize("upgraded", ["donor", pytest.param("", marks=pytest.mark.known_bug(
+    "upgraded-pool-outgrows-the-fleet", shows=r"\d MiB have one copy"))], ids=["donors", "all"])
+def test_a_pool_that_fits_only_by_sharing_is_repaired(rig, upgraded):
+    parent = start_pool(rig, 56, 10)
+    for name in rig.donors + rig.hosts:
+        if name.startswith(upgraded):
+            rig.change(name, BUILD)
+    lose(rig, "donor0")
+    assert_repaired(rig)
+    do(parent, "has(56, 1)")
 
 
 def test_rewrites_leave_the_room_for_repair_alone(rig):
