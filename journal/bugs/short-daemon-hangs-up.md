@@ -11,4 +11,8 @@ We first suspected the kernel, and a descriptor that was closed twice. Catching 
 
 In one run of 100, with the rejected fix, the daemon ended. We did not trace that. Its workers and side threads now make the same check, for which no test could be made to fail.
 
-**Still open,** by reading. A donor's further threads make none. Their starter answers heartbeats, and should not wait for them.
+**Donors** had the same gap, and died of `bad_alloc`. The thread that starts their readers answers heartbeats, so it must not wait for them. A reader now reports that it has a heap, and only then gets requests. A further reader or bulk thread that has none ends.
+
+**Cost.** Readers start one after another. After such an end, a donor keeps to the threads of that kind that it has, until it restarts.
+
+**Test.** `Reading.AThreadThatGetsNoHeapIsDoneWithout` in `src/donor/readers_test.cpp`, where a huge stack takes the room after the check. It failed 3 of 3 times before, and 0 of 100 after. On a real donor, three busy cores could not make the load that starts a reader. The bulk threads have no test.

@@ -89,7 +89,7 @@ void Server::serve_control() {
 }
 
 void Server::serve_bulk(size_t index) {
-  begin_thread("donor-bulk");
+  if (!begin_thread("donor-bulk") && index != 0) return;
   set_precedence(Precedence::stores_pages);
   const auto port = listener_.open_port(Traffic::bulk);
   BulkThread& self = bulk_[index];
