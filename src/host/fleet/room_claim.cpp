@@ -38,14 +38,15 @@ bool RoomClaim::widen() {
   return widened_ = !room_.is_too_much(room_.table().copies_wanted());
 }
 
-bool RoomClaim::ask_for_room(Wants& wants) {
+bool RoomClaim::ask_for_room(Wants& wants, size_t spare_copies) {
   std::optional<Request> request;
   if (const std::lock_guard lock(room_.state_.mutex);
       covered_ && widened_ && room_.table().thirds != 0 && !room_.state_.some_host_repairs()) {
     Lack lack{wire::Need::second};
     if (const auto roomy = domain_with_most_room(room_.state_.view, wire::kFullCeiling))
       lack.other_domains.insert(*roomy);
-    request = {&wants, lack, static_cast<int>(extents_ * (kLeastCopies - lack.other_domains.size()))};
+    const size_t copies = extents_ * (kLeastCopies - lack.other_domains.size());
+    request = {&wants, lack, static_cast<int>(copies + spare_copies)};
   }
   if (request) wants.count(request->lack, request->copies);
   stop_asking();

@@ -24,7 +24,7 @@ class RoomClaim {
   bool widen();
   // After a refusal that `widen` cannot help. Whether it now asks third copies to make way for its first two.
   // It does not while pages lack a second copy, since those come first.
-  bool ask_for_room(Wants& wants);
+  bool ask_for_room(Wants& wants, size_t spare_copies = 0);
   void stop_asking();
   [[nodiscard]] wire::Need need() const { return asked_ ? asked_->lack.need : wire::Need::further; }
   // As of the last ceiling.

@@ -83,7 +83,9 @@ std::optional<Refusal> CloneRoom::step(Instant now) {
   }
   const bool all_accounted_for =
       awaited_ == Health::down && std::ranges::count(fleet_.view(), Health::silent, &DonorView::health) == 0;
-  if (!patient || (all_accounted_for && !claim_.ask_for_room(fleet_.wants))) return Refusal::capacity;
+  // A copy moves with its clone, so each donor may be left with one place that is of no use.
+  if (!patient || (all_accounted_for && !claim_.ask_for_room(fleet_.wants, map_.view().size())))
+    return Refusal::capacity;
   asked_at_ = all_accounted_for ? now + Commitment::kRestWhileDonorsGrow : now;
   awaited_ = Health::down;
   return std::nullopt;
