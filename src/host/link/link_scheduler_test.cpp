@@ -125,6 +125,15 @@ TEST(LinkScheduler, WritesAreShorterOnlyWhileScansAreStreamedBesideAService) {
   EXPECT_EQ(pages_in_a_turn(12, 2000, Rank::latency, Direction::out), 8);
 }
 
+TEST(LinkScheduler, WritesAreShorterIfManyFlowsShareLittleCredit) {
+  LinkScheduler link(25'000'000'000);
+  const std::array<DonorIndex, 2> donors{0, 1};
+  link.set_credit(Direction::out, 1, 4096);
+  EXPECT_EQ(link.pages_per_write(donors, Instant{1h}), wire::kMaxPagesPerMessage);
+  link.busy_flows(Direction::out) = 36;
+  EXPECT_EQ(link.pages_per_write(donors, Instant{1h}), 1);
+}
+
 // The part of kPagesPerSecond that a thread gets which misses again as soon as it may.
 double share_of_batch_misses(LinkScheduler& link, Instant start, bool beside_a_service) {
   double misses = 0;

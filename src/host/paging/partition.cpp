@@ -378,7 +378,7 @@ void Partition::take_read_ahead(Lane& lane, Instant now) {
   ReadAheadQueue& ahead = loader_.ahead();
   const Instant next_turn = ahead.next_turn();
   if (!context_.frozen() && !loader_.claim(lane, delivery)) take_failures(lane, now);
-  ahead.on_reply(lane);
+  ahead.on_reply(lane, now);
   const bool window_opened = ahead.next_turn() < next_turn;
   lock.unlock();
   deliver(delivery, now);

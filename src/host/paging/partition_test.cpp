@@ -47,6 +47,15 @@ class PartitionTest : public TestHost, Sender {
     writes_.clear();
     for (size_t turn = 0; turn < dirty_pages; ++turn) partition.maintain(lane_, now_);
   }
+  void answer_write(Partition& partition, wire::PageItem item, wire::Status status) {
+    item.status = status;
+    const DonorIndex donor = replicas_.map.find(0, item.copy)->donor();
+    wire::Writer reply;
+    reply.put(wire::Header{.kind = wire::Kind::write, .count = 1, .id = donor, .stamp = kGeneration})
+        .put(item);
+    partition.open_reply(reply.bytes(), lane_);
+    partition.take_reply(lane_, now_);
+  }
   void miss(Partition& partition, Page page) { partition.serve({{Fault{.page = page}}}, lane_, now_); }
 
   void send(Address /*to*/, Traffic traffic, Bytes head, Bytes /*payload*/) override {
@@ -84,16 +93,26 @@ TEST_F(PartitionTest, ScatteredDirtyPagesShareAMessageIfTheyHaveTheSameDonors) {
 TEST_F(PartitionTest, ACopyMovesIfItsDonorHasNoRoomForAWrite) {
   Partition partition(parts_, {{{.pages = {0, 1}, .dirty = true}}}, false, now_);
   flush(partition, 1);
-  wire::PageItem item = writes_.at(0).items.at(0);
-  item.status = wire::Status::no_room;
-  const DonorIndex donor = replicas_.map.find(0, item.copy)->donor();
-  wire::Writer reply;
-  reply.put(wire::Header{.kind = wire::Kind::write, .count = 1, .id = donor, .stamp = kGeneration}).put(item);
-  partition.open_reply(reply.bytes(), lane_);
-  partition.take_reply(lane_, now_);
+  const wire::PageItem item = writes_.at(0).items.at(0);
+  answer_write(partition, item, wire::Status::no_room);
 
   EXPECT_EQ(replicas_.map.copies(0).size(), kDonors);
   EXPECT_EQ(replicas_.map.leaving(0), item.copy);
+}
+
+TEST_F(PartitionTest, AWriteThatItsDonorsPutOffIsSeldomRepeatedAndCountsAgainstNeither) {
+  Partition partition(parts_, {{{.pages = {0, 1}, .dirty = true}}}, false, now_);
+  flush(partition, 1);
+  size_t sent = 0;
+  for (Duration later{}; later < 150ms; later += 1ms) {
+    sent += writes_.size();
+    for (const Request& write : std::exchange(writes_, {}))
+      answer_write(partition, write.items.at(0), wire::Status::working);
+    partition.maintain(lane_, now_ + later);
+  }
+  EXPECT_EQ(sent, 2 * 2);
+  EXPECT_FALSE(fleet_.watch.suspected(0) || fleet_.watch.suspected(1));
+  EXPECT_EQ(channel_.outbox_pages[0], 1) << "the page has left before it was stored";
 }
 
 TEST_F(PartitionTest, AWriteThatIsOnlyGuessedTakesNoRoom) {

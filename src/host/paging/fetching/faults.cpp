@@ -18,6 +18,9 @@ constexpr uint64_t kFramesLeftForReads = 48;
 constexpr uint64_t kForkOverdraft = 4096;
 // Write-backs stall for less than this on a busy machine, or until a failed donor has been replaced.
 constexpr Duration kLongStarvation = 500ms;
+// On a slow link, the frames that a shrinking process has forfeited take seconds to come free. Only a
+// reservation is worth that wait.
+constexpr Duration kPatienceWithForfeits = 200ms;
 constexpr Duration kStopAfter = 2s;
 // Each such wait ends with one step of overdraft, so a pass over the pinned pages takes little of it.
 constexpr Duration kPatienceWithPins = 50ms;
@@ -83,6 +86,8 @@ Instant Faults::serve(FaultList& faults, Errands& errands, Instant now) {
   };
   std::erase_if(waiting_,
                 [&](const Waiting& fault) { return fault.nudged && now - fault.since > kLifeOfGuess; });
+  if (!waiting_.empty() && now - waiting_.front().since > kPatienceWithForfeits && !context_.giving_way())
+    context_.forfeited = 0;
   RightOfWay& right_of_way = context_.right_of_way;
   for (const Fault& fault : faults) right_of_way.note(fault, !waiting_.empty(), now);
   right_of_way.review(now, [&](Page page) { return is_awaited(page, faults); });

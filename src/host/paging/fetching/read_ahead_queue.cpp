@@ -20,14 +20,15 @@ void ReadAheadQueue::abandon_all() {
 }
 
 Instant ReadAheadQueue::next_turn() const {
-  const bool has_room =
-      flights_.pages() < context_.link.most_in_flight(least_round_trip_) && flights_.numbers_left();
+  const bool has_room = flights_.pages() < window_.pages() && flights_.numbers_left();
   return !queued_.empty() && has_room ? context_.within(context_.run.fetch_cap, turn_.earliest()) : kNever;
 }
 
 void ReadAheadQueue::take_turn(Lane& lane, Instant now) {
   if (!context_.link.has_come(turn_, rank(), now)) return;
-  const size_t turn = context_.link.plan_turn(turn_, queued_.size(), rank(), now);
+  note_if_busy();
+  window_.review(flights_.pages(), now);
+  const size_t turn = std::min(context_.link.plan_turn(turn_, queued_.size(), rank(), now), window_.pages());
   for (size_t asked = 0; asked < turn && !queued_.empty();) asked += ask_next(turn - asked, lane, now);
   ++turns_;
   last_turn_ = now;
@@ -78,7 +79,7 @@ size_t ReadAheadQueue::ask_next(size_t most, Lane& lane, Instant now) {
   const DonorIndex next = order.empty() ? flight.donor : choose_copies(order, now).second.donor();
   context_.book(context_.run.fetch_cap, items_.size(), now);
   context_.link.book(turn_, {Direction::in, rank(), items_.size(), {&flight.donor, 1}, next}, now);
-  least_round_trip_ = context_.fleet.least_round_trip(flight.donor);
+  window_.set_most(context_.link.most_in_flight(context_.fleet.least_round_trip(flight.donor)));
   send(std::move(flight), lane, now);
   return items_.size();
 }
@@ -105,13 +106,16 @@ void ReadAheadQueue::send(Flight flight, Lane& lane, Instant now) {
                  .gap_ns = static_cast<uint32_t>(context_.link.time_to_stream(per_reply, now).count())});
 }
 
-void ReadAheadQueue::on_reply(const Lane& lane) {
+void ReadAheadQueue::on_reply(const Lane& lane, Instant now) {
+  const size_t were_in_flight = flights_.pages();
   for (const wire::PageItem& item : lane.read.items) turn_.refund(item.omitted_blocks * wire::kBlockBytes);
   const std::optional<Flights::Number> number = Flights::number_in(lane.header.id);
   if (const std::optional<Flight> flight =
           number ? flights_.answer(*number, lane.read.items) : std::nullopt) {
     for (const Page page : flight->pages) loads_.abandon(page);  // The donor did not supply these.
   }
+  window_.on_reply(were_in_flight, flights_.pages(), std::chrono::round<Duration>(lane.reply_times.queued),
+                   now);
 }
 
 Instant ReadAheadQueue::overdue_at(const Flight& flight) const {
@@ -138,6 +142,7 @@ Instant ReadAheadQueue::expire(Instant now) {
       for (const Page page : flight.pages) loads_.abandon(page);
     }
   }
+  note_if_busy();
   return kNever;
 }
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "host/link/flow_window.h"
 #include "host/paging/context.h"
 #include "host/paging/fetching/flights.h"
 
@@ -50,7 +51,7 @@ class ReadAheadQueue {
     return Flights::number_in(header.id).has_value();
   }
   // Call it once the pages of the lane's reply have been claimed.
-  void on_reply(const Lane& lane);
+  void on_reply(const Lane& lane, Instant now);
 
   // Empty unless it is on its way.
   [[nodiscard]] std::optional<Asked> find(Page page) const;
@@ -62,17 +63,18 @@ class ReadAheadQueue {
   [[nodiscard]] std::pair<const Copy&, const Copy&> choose_copies(const Copies& order, Instant now) const;
   size_t ask_next(size_t most, Lane& lane, Instant now);
   void send(Flight flight, Lane& lane, Instant now);
+  void note_if_busy() { window_.set_busy(!queued_.empty() || flights_.pages() != 0); }
 
   Context& context_;
   Loads& loads_;
   std::deque<Page> queued_;
   Flights flights_;
+  FlowWindow window_{context_.link, Direction::in};
   std::vector<wire::PageItem> items_;  // Of the request that is being made.
   LinkScheduler::Turn turn_;
   Instant last_turn_{};
   uint64_t turns_ = 0;
-  Duration least_round_trip_{};  // To the donor that was last asked.
-  bool holds_up_scan_ = false;   // During begin_batch, if the batch is short.
+  bool holds_up_scan_ = false;  // During begin_batch, if the batch is short.
 };
 
 }  // namespace farfence::host
