@@ -10,10 +10,10 @@ In a cgroup of 64 MiB, a reservation of 53 is granted, and its service is killed
 
 **Fix.** A reservation must fit beside its cgroup's local memory. One that does not is refused. If local memory grows later, the run is paged as if it had none, and status shows `RESERVATION_SHORT`.
 
-**Cost.** Some reservations that 0.6.0 granted are refused. One is also dropped once local memory brings it within a sixteenth of the limit, even if it is full and 0.6.0 would have got by.
+**Cost.** Some reservations that 0.6.0 granted are refused. Two bugs followed: [a kill](dropped-reservation-overfills-a-cgroup.md), and [a reservation that was dropped too soon](restart-drops-a-reservation.md).
 
-**Still open.** On an overloaded machine, that service was still killed in 2 of 20 runs. This was not traced. Its local memory may come between two looks, when a reservation leaves only a quarter of the margin.
+**Second fix.** Small heaps are bounded for the run. `farfence run` gives its tie one place for each 18 MiB of the cgroup's limit, and a process that would pass 3 MiB takes a place or becomes paged. So beyond that count, a Python wrapper has a paged process's limits.
 
-Many small workers can still overfill a cgroup, and no fix was built. Early memory never becomes far, so attaching a worker later frees nothing. Either that memory must move at attaching, or runs in cgroups must attach at once.
+**Still open.** Forked workers that rewrite an inherited small heap can still overfill a cgroup. Early mappings lie outside the arena, so they cannot become far in place, and attaching the child frees nothing.
 
-**Tests,** expected to fail: `test_a_reservation_that_does_not_fit_beside_the_first_local_memory` and `test_many_workers_that_each_rewrite_a_small_heap`, in `tests/faults/cache/test_cgroup_kills.py`.
+**Tests.** `test_many_small_heaps_do_not_overfill_a_cgroup` and `test_a_reservation_that_does_not_fit_beside_the_first_local_memory`. The expected failure is `test_many_workers_that_each_rewrite_a_small_heap`, in `tests/faults/cache/test_cgroup_kills.py`.

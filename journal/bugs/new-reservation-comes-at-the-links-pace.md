@@ -1,4 +1,4 @@
-# A new reservation comes at the link's pace (open)
+# A new reservation comes at the link's pace
 
 **Found by:** A model, testing 0.4.0.
 
@@ -11,4 +11,7 @@
 **Why it was taken back.** The pages still leave at the link's pace, so the host held more than its cache at each such start, with no fault anywhere.
 That is what `test_a_new_reservation_takes_frames_from_whoever_can_give_them` forbids. With dirty pages, either the time or the cache's size can be kept, but not both. A reservation in the host's configuration never waits.
 
-**Test,** expected to fail: `test_nor_does_one_whose_pages_leave_slowly`, in `tests/faults/cache/test_kept_reservations.py`.
+**Why it breaks no promise.** The 100 ms are for a process that has a reservation and falls short of it. `run` starts its program, and `set` and `set-host` report success, only once the frames are in hand.
+The one way to start without them was [another bug](configured-service-starts-short.md). The wait itself is as long as before.
+
+**Test.** `test_a_new_reservation_is_whole_once_it_is_granted`, in `tests/faults/cache/test_kept_reservations.py`. It replaces an expected failure that could pass only if the host held more than its cache.

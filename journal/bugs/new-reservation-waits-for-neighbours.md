@@ -14,7 +14,7 @@ A first version asked only about the run's largest process. That was at times a 
 
 **Cost.** The host holds more than its cache, by about the reservation, for as long as the neighbour stays stopped. The memory is checked once, as the cache's own is.
 
-**What remains.** [Running neighbours are still waited for](new-reservation-comes-at-the-links-pace.md). Without memory to spare a reservation is still refused, since the pages have nowhere to go, and one that a restart of the daemon left owed still waits.
+**What remains.** [Running neighbours are still waited for](new-reservation-comes-at-the-links-pace.md). Without memory to spare a reservation is still refused, since the pages have nowhere to go.
 The debt is not recorded, so after a restart a neighbour that is still stopped may get unreserved frames before running ones do.
 
 **Tests.** `test_a_stopped_neighbour_does_not_keep_a_new_reservation_from_its_frames`, in `tests/faults/cache/test_kept_reservations.py`. The tests of `set` in `cache/test_run_terms.py` cover a cgroup with nothing to spare.

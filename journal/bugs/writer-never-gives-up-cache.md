@@ -12,4 +12,5 @@ A process whose pages cannot leave pays nothing. The first try gave back half. T
 **Cost.** Until it has come down, a process misses at a quarter of the pace of its write-back, and one fault may wait for 64 pages to leave.
 
 **Tests.** `test_a_job_that_writes_as_fast_as_its_link_allows_comes_down_to_a_new_limit` and `test_a_service_that_writes_as_fast_as_its_link_allows_makes_room_for_another`, in `tests/faults/cache/test_fair_shares.py`.
-The second first allowed 8 s, and failed in CI. Its newcomer's quota grows step by step, and took 6-9 s in 24 runs, so it now allows 30.
+The second first allowed 8 s, and failed in CI. Its newcomer took 6-9 s in 24 runs, so it now allows 30.
+One traced run showed why. The writer had made room after 2.4 s. The rest is the newcomer's one thread, which fetches its pages back by random reads, at about 1,000 faults a second on busy cores.

@@ -211,6 +211,44 @@ TEST_F(LedgerTest, StoppedJobIsReportedWhileItCannotBeDisplaced) {
   EXPECT_TRUE(cache_->holdups().empty());
 }
 
+TEST_F(LedgerTest, ConfiguredServiceNeverStartsWithoutItsReservation) {
+  Reader& hog = start(open(spec("sleeper")), 2 * kFrames);
+  run_for(2s);
+  hog.stopped = true;
+  cache_->set_standing("graph", kFrames / 2 * kPageBytes);
+  for (int step = 0; step < 3000 && hog.process.account().reservation_waits(); ++step) run_for(1ms);
+  EXPECT_NE(open(spec("graph"))->reservation_in_hand(), true);
+}
+
+TEST_F(LedgerTest, ConfiguredReservationDisplacesAStoppedNeighbour) {
+  Reader& hog = start(open(spec("sleeper")), 2 * kFrames);
+  run_for(2s);
+  hog.stopped = true;
+  cache_->set_standing("graph", kFrames / 2 * kPageBytes);
+  for (int step = 0; step < 30; ++step) {
+    run_for(100ms);
+    cache_->displace_stopped_runs([] { return kFrames; });
+  }
+  EXPECT_TRUE(cache_->shortfalls().empty());
+}
+
+TEST_F(LedgerTest, LauncherThatHasYieldedDoesNotOwnAgainWhenAHelperEnds) {
+  const auto run = open(spec("service", 8000));
+  host::FrameAccount& launcher = start(run, 4200).process.account();
+  launcher.set_pid(7, 0);
+  run_for(2s);
+  ASSERT_EQ(run->ownership().owner, 7);
+  start(run, 100);
+  start(run, 100);
+  run->let_own({7}, false);
+  readers_.pop_back();
+  run_for(100ms);
+  EXPECT_TRUE(run->ownership().is_vacant);
+  readers_.pop_back();
+  run_for(100ms);
+  EXPECT_EQ(run->ownership().owner, 7);
+}
+
 TEST_F(LedgerTest, ReservationsWaitInLineForANeighbourThatIsOnlySlow) {
   Reader& slow = start(open(spec("slow")), 2 * kFrames);
   run_for(2s);

@@ -9,6 +9,7 @@ import time
 
 import pytest
 
+from cache.test_live_settings import set_host
 from local_cluster import MiB, execute, wait_until
 from record import resident_bytes
 from runs import next_line, reserved_mib, restart_host, start_host, stopped_hog, tell
@@ -162,13 +163,20 @@ def test_a_stopped_neighbour_does_not_keep_a_new_reservation_from_its_frames(rig
     graph.do("check")
 
 
-@pytest.mark.known_bug("new-reservation-comes-at-the-links-pace", shows="it waited for", depends_on_timing=True)
-def test_nor_does_one_whose_pages_leave_slowly(make_rig):
-    """The link needs over two seconds for them."""
+@pytest.mark.parametrize("command", ["run", "set", "set-host"])
+def test_a_new_reservation_is_whole_once_it_is_granted(make_rig, command):
+    """The link needs over two seconds for the neighbour's pages."""
     rig = make_rig(link="200Mbit")
     job = Tenant(rig, "job", "fill 56")
-    graph = Tenant(rig, "service", "fill 40", reserve="40M")
-    assert graph.mib() >= 40 and job.mib() > 24, "it waited for the neighbour's pages to leave"
+    graph = Tenant(rig, "graph", reserve="40M" if command == "run" else None)
+    if command == "set":
+        rig.cli("set", "graph", "--reserve", "40M")
+    elif command == "set-host":
+        set_host(rig, "--reserve", "graph=40M")
+    assert job.mib() <= 24, "the neighbour still has some of it"
+    os.kill(job.pid, signal.SIGSTOP)
+    graph.do("fill 40")
+    assert graph.mib() >= 40
 
 
 @pytest.mark.known_bug("one-user-takes-all", shows="cannot reserve")

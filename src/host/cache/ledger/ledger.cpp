@@ -212,7 +212,9 @@ std::vector<Holdup> Ledger::holdups() const {
         sum_of(run.members, [&](const Member& member) { return held_up_by(member, now_); });
     if (frames == 0) continue;
     const auto waiter = std::ranges::find_if(runs_, [&](const RunEntry& other) {
-      return (has_too_much || other.is_unreserved_service()) && is_short(other);
+      // Nobody else displaces it for a reservation that needs no admission.
+      const bool is_owed = other.gathering() && other.granted < other.owed;
+      return is_owed || ((has_too_much || other.is_unreserved_service()) && is_short(other));
     });
     if (waiter != runs_.end()) found.push_back({waiter->name, run.name, frames * kPageBytes});
   }

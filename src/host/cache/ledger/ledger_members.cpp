@@ -70,12 +70,15 @@ void Ledger::finish_restoring() {
 void Ledger::leave(Member& member) {
   choose_heir(member);
   set_allowance(member, 0);
-  if (member.run->owner == &member) set_owner(*member.run, nullptr);
-  for (Member& relative : member.run->members) {
-    relative.may_own |= member.run->owner == nullptr && !member.run->owner_is_named;
-  }
+  RunEntry& run = *member.run;
+  const bool was_owner = run.owner == &member;
+  if (was_owner) set_owner(run, nullptr);
   if (shared_queue_) shared_queue_->remove(member);
-  member.run->members.remove_if([&](const Member& other) { return &other == &member; });
+  run.members.remove_if([&](const Member& other) { return &other == &member; });
+  // A launcher that has yielded may own it again, once what it yielded to has gone.
+  if (!run.owner_is_named && (was_owner || std::ranges::none_of(run.members, &Member::may_own))) {
+    for (Member& relative : run.members) relative.may_own = true;
+  }
   replan();
   hand_out_free_frames();
 }

@@ -92,6 +92,7 @@ Result<> Ledger::change(RunEntry& run, const channel::RunSpec& spec, Instant now
   run.refusal.clear();
   run.owed = std::min(run.owed, reservation);
   gather(run, is_raised ? reservation : std::min(reservation, run.reservation));
+  gather_what_is_owed();
   return {};
 }
 
