@@ -1,5 +1,7 @@
 """`farfence set-host` changes a running host's cache and configured reservations, and the change lasts."""
 
+from pathlib import Path
+
 import pytest
 
 from local_cluster import MiB, wait_until
@@ -22,6 +24,13 @@ def test_the_cache_shrinks_and_grows_under_running_programs(rig):
     set_host(rig, "--cache", "128M")
     wait_until(lambda: job.do("check") == 0 and job.mib() > 80, what="the job to use the new frames")
     graph.do("check")
+
+
+def test_it_does_not_grow_in_steps_beyond_the_machines_free_memory(rig):
+    """An eighth of the machine, or 1 GiB, never counts as free."""
+    machine_mib = int(Path("/proc/meminfo").read_text().split()[1]) // 1024
+    steps = [set_host(rig, "--cache", f"{(machine_mib - 64) * n // 16}M", check=False) for n in range(1, 17)]
+    assert steps[-1].returncode == 1 and "and the machine has" in steps[-1].stderr
 
 
 def test_a_running_service_gains_and_loses_a_configured_reservation(rig):

@@ -293,8 +293,10 @@ Result<> Admission::revise_cache(Cache& cache, const Revision& revision) {
   const CacheOptions& options = revision.cache;
   if (!options.fence) return fail("a cache with `no-fence` cannot be changed");
   const uint64_t growth = minus_or_zero(options.bytes, cache.bytes());
-  if (const uint64_t spare = spare_host_frames(); growth / kPageBytes > spare)
-    return fail("that is {} more, and the machine has {} free", format_size(growth),
+  const uint64_t held = sum_of(runs_.all(), [](const auto& run) { return run->cache->holding().held; });
+  const uint64_t unfilled = std::max(growth, minus_or_zero(options.bytes, held * kPageBytes));
+  if (const uint64_t spare = spare_host_frames(); growth != 0 && unfilled / kPageBytes > spare)
+    return fail("the cache could then take {} more, and the machine has {} free", format_size(unfilled),
                 format_size(spare * kPageBytes));
 
   const std::lock_guard lock(judging_);
