@@ -10,6 +10,8 @@
 
 **Cost.** Under a foreign filter, or without io_uring, the end or `exec` of every process that attaches waits tens of milliseconds for the kernel. Only those that had evicted a page did before.
 
-**Not fixed** for a child that is forked before any page has left its parent. We tried that, and a `fork`, exit and wait went from 2.3 ms to 17-29 ms. Most such children only call `exec`, and would still be killed if the limit were used up before the `fork`.
+A child that is forked before any page has left its parent takes its room within about a second. So a server's workers are safe from a later shortage, and a child that only calls `exec` pays nothing.
+
+**Not fixed** if the limit is used up by then. We tried taking the room in `fork`, and a `fork`, exit and wait went from 2.3 ms to 17-29 ms. Most such children only call `exec`, and would still be killed if the limit were used up before the `fork`.
 
 **Tests.** `tests/programs/behaviour/test_later_needs.py`. The used-up limit is imitated by a filter. `test_so_has_its_child` is expected to fail.

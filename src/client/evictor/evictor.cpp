@@ -21,6 +21,8 @@ namespace {
 
 // Orders come in bursts, and waking a sleeping CPU costs about this much.
 constexpr uint64_t kSpinMicroseconds = 50;
+// A child of fork that is to call exec has done so by then.
+constexpr uint64_t kYouthTicks = 500'000 * kTicksPerMicrosecond;
 
 // The kernel moves pages only in the caller's address space, so only there does it notice an unmapped range.
 bool is_for_this_process(int userfaultfd) {
@@ -226,6 +228,7 @@ void Evictor::serve() {
   uint32_t announced = channel.mailbox.answered;
   LastThreadWatch watch;
   bool has_lost_pages = false;
+  uint64_t young_until = __rdtsc() + kYouthTicks;
   for (IdleSpinner spinner;;) {
     const uint32_t bell = channel.evictor_bell;
     if (const uint32_t asked = channel.mailbox.asked; asked != announced) {
@@ -249,6 +252,10 @@ void Evictor::serve() {
       follower_.follow(*changed);
     }
     if (worked) continue;
+    if (__rdtsc() > young_until) {
+      young_until = UINT64_MAX;
+      if (!assistants_.may_have_new_filter()) userfaults_.take_room_for_tie();
+    }
     spinner.spin_while(channel.evictor_bell, bell, kSpinMicroseconds);
     if (channel.evictor_bell == bell) watch.sleep_while(channel.evictor_bell, bell);
   }

@@ -41,7 +41,7 @@ void MemoryTie::start_with(std::span<const int> userfaultfds) {
 
 // Many machines forbid io_uring, and a foreign filter may kill a program that tries it. Any user can use up
 // the machine's AIO requests, so their room is taken now. But that slows the process's end, so a child of
-// fork waits until data is about to leave.
+// fork waits until it has lived a while, or data is about to leave.
 MaybeFailure MemoryTie::open(uint32_t own_filters, bool more_to_come) {
   if (own_status_number("\nSeccomp_filters:") == own_filters) tie_by_ring(more_to_come);
   if (founder == 0) founder = sys(SYS_getpid);
@@ -83,6 +83,12 @@ bool MemoryTie::add(int userfaultfd) {
   if (ring_page_ == 0) untied_ |= channel::only(count_);
   ++count_;
   return true;
+}
+
+void MemoryTie::take_room() {
+  if (is_by_ring() || tying_.exchange(true)) return;
+  make_room_for_polls(context_);
+  tying_ = false;
 }
 
 bool MemoryTie::holds() {

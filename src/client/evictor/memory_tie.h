@@ -21,6 +21,8 @@ class MemoryTie {
   MaybeFailure open(uint32_t own_filters, bool more_to_come);
   [[nodiscard]] bool is_by_ring() const { return ring_page_ != 0; }
   [[nodiscard]] bool add(int userfaultfd);
+  // For a child of fork that has not soon ended. If it fails, `holds` tries again.
+  void take_room();
   // Whether data may leave. Several threads may ask at once.
   bool holds();
   // After open, if the thread has failed: a child on a far stack must not wait for its pages.

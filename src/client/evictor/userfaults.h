@@ -29,6 +29,7 @@ class Userfaults {
 
   // Makes as many of the missing stripes as it can, once.
   void make_more(bool may_use_ring);
+  void take_room_for_tie() { tie_.take_room(); }
   // Whether data may leave.
   bool are_tied() { return tie_.holds(); }
   [[nodiscard]] int of_stripe(Stripe stripe) const { return descriptors_[stripe]; }

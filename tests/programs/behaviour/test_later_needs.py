@@ -3,10 +3,11 @@
 import errno
 import os
 import sys
+from pathlib import Path
 
 import pytest
 
-from local_cluster import BUILD, execute
+from local_cluster import BUILD, execute, wait_until
 from machines import IO_SETUP, KCMP, faking
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
@@ -19,6 +20,14 @@ def test_under_a_filter_a_process_has_its_aio_request_before_any_page_leaves(clu
     assert sweeper.stdout.readline() == "ready\n"
     with open(f"/proc/{sweeper.pid}/maps") as mappings:
         assert "[aio]" in mappings.read()
+
+
+def test_so_has_a_child_that_has_lived_a_while(cluster):
+    script = "import os; os.wait() if os.fork() else (print(os.getpid(), flush=True), input())"
+    parent = cluster.spawn([*faking(KCMP, error=errno.EPERM), *cluster.prefix(attach="at-once"), sys.executable, "-c",
+                            script])
+    mappings = Path(f"/proc/{int(parent.stdout.readline())}/maps")
+    wait_until(lambda: "[aio]" in mappings.read_text(), what="the child's request")
 
 
 @pytest.mark.known_bug("used-up-aio-limit-kills", shows="the child has none")
