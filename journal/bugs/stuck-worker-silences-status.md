@@ -11,4 +11,6 @@
 **Cost.** One more short thread for each status. The stuck process's times and counts of read-ahead show as zero.
 
 **Test.** `test_a_worker_that_is_stuck_with_its_partitions_lock_silences_neither_status_nor_the_watchdog` in `tests/faults/hosts/test_stuck_processes.py`, in a QEMU guest.
-On a busy machine the child's write often gets no worker stuck (3 of 5 runs), and the test then skips. Why is not traced; the inherited page may have left by then.
+
+**Its trigger used to miss,** and the test then skipped. The child wrote to its first inherited page, which is the first to leave when the child gets a quota. That page had left in 19 of 20 runs. The fetch needs no lock, and the thread then waited for its own process, so no worker got stuck.
+A reservation alone did not do: a few pages still left in 3 of 12 runs, and came back clean. Nor did one page that cannot leave, since the attempt lifts its protection. The child now has a reservation, and writes to 16 such pages that lie far apart.

@@ -4,8 +4,9 @@
 // mapping, and waits for the first with the lock. Last, the main thread writes to pages of its heap that it
 // has only read since they were fetched. Once all go on, it prints whether its heap is right.
 //
-// With a second word, a child of fork does all that, and its last step begins at a page that it has
-// inherited.
+// With a second word, a child of fork does all that, and its last step begins at some pages that it has
+// inherited. These baits are executable, so they stay resident and dirty. Each is write-protected until the
+// daemon tries to evict it.
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
@@ -20,6 +21,7 @@ namespace {
 constexpr size_t kPage = 4096;
 constexpr size_t kPages = 512;
 constexpr size_t kInherited = 3072;  // A few would not be write-protected.
+constexpr size_t kBetweenBaits = 192;
 constexpr size_t kRewritten = 16;
 
 std::binary_semaphore may_write(0);
@@ -44,6 +46,8 @@ int main(int count, char** words) {
       mmap(nullptr, kInherited * kPage, kAccess, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
   const bool in_a_child = count > 2;
   if (in_a_child) {
+    for (size_t page = 0; page < kInherited; page += kBetweenBaits)
+      mprotect(const_cast<char*>(inherited) + page * kPage, kPage, kAccess | PROT_EXEC);
     for (size_t page = 0; page < kInherited; ++page) inherited[page * kPage] = 1;
     if (fork() != 0) return wait(nullptr) > 0 ? 0 : 1;
   }
@@ -65,7 +69,7 @@ int main(int count, char** words) {
   if (read(STDIN_FILENO, &line, 1) == 1) may_write.release();
   if (read(STDIN_FILENO, &line, 1) == 1) may_protect.release();
   if (read(STDIN_FILENO, &line, 1) != 1) return 1;
-  if (in_a_child) *inherited = 2;
+  for (size_t page = 0; in_a_child && page < kInherited; page += kBetweenBaits) inherited[page * kPage] = 2;
   for (size_t back = 0; back < kRewritten; ++back) scattered(heap, kPages - back) = 2;
   sum_of(heap);
   std::puts(sum_of(heap) == kPages + kRewritten ? "right" : "wrong");

@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 
-from fleets import holds_within
 from local_cluster import execute, of_each_thread, wait_until
 from record import CLIENTS
 from runs import ask, next_line, shell, start_host, tell
@@ -72,22 +71,21 @@ def test_stuck_processes_hold_up_no_fork_command_or_restart(make_rig):
 
 def test_a_worker_that_is_stuck_with_its_partitions_lock_silences_neither_status_nor_the_watchdog(make_rig):
     mount_disk()
-    rig = make_rig(donors=2, cache="32M")
+    rig = make_rig(donors=2, cache="64M")
     rig._stop_sampling()  # The guest is too slow for that.
     with ServiceManager(rig.memory / "notify") as manager:
         rig.wrap("host0", manager.prefix)
         rig.kill("host0")
         assert start_host(rig) is None
-        parent = rig.start([CLIENTS / "stuck", "/mnt/file", "in a child"], name="stuck")
+        # With the reservation, few of the child's pages are chosen to leave, if any.
+        parent = rig.start([CLIENTS / "stuck", "/mnt/file", "in a child"], name="stuck", reserve="32M")
         assert next_line(parent) == "ready"
         child = int(Path(f"/proc/{parent.pid}/task/{parent.pid}/children").read_text())
         execute(["fsfreeze", "--freeze", "/mnt"])
         try:
             wait_in(parent, "page_mkwrite", child)
             wait_in(parent, "mprotect", child)
-            tell(parent, "")
-            if not holds_within(10, lambda: is_in(rig.pid("host0"), "mwriteprotect")):
-                pytest.skip("the child's write did not get a worker stuck this time")
+            wait_in(parent, "mwriteprotect", rig.pid("host0"))
             wait_until(lambda: child in [each["pid"] for each in rig.node("host0").get("partitions", [])
                                          if each["single_copy_bytes"] and not each["donor_sets"]],
                        what="status to list it, and to count none of its copies")
