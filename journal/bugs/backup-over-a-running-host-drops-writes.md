@@ -12,6 +12,7 @@ Our first rule stopped the daemon for any backup from before its start. An exist
 
 **Cost.** Three more atomic steps for each number. It was not measured.
 
-**What is left.** Overwriting a file destroys what it held, as deleting it does. So a program is still lost if the backup has its page table or lacks its donors, or if `cp` has cut a file short just as the daemon reads it. The daemon then stops.
+**What is left.** Overwriting a file destroys what it held, as deleting it does. So a program is still lost if the backup has its page table or lacks its donors, or if `cp` has cut a file short just as the daemon reads it. The daemon then stops. It also does if a donor has only moved since the backup.
+A backup of an earlier boot goes unnoticed until the next daemon refuses it. Another model found these two.
 
 **Test.** `test_a_backup_over_the_hosts_record_in_use_has_no_write_dropped` in `tests/faults/hosts/test_copied_disks.py`.

@@ -14,6 +14,7 @@ constexpr Duration kSeedInterval = 1s;  // How soon a seed that restarts has its
 constexpr Duration kPeerInterval = 10s;
 constexpr Duration kFirstRetry = 50ms;
 constexpr uint32_t kHearsayAttempts = 6;
+constexpr uint32_t kCallsBeforeDoubt = 7;  // They take three seconds.
 // In a larger fleet, only about so many of the other donors are asked for their lists, besides the seeds.
 constexpr uint64_t kListsAsked = 16;
 
@@ -84,7 +85,9 @@ void Directory::on_heartbeat(const Entry& from, uint64_t row_version, Instant no
   Peer* peer = find_or_add(from.address);
   if (peer == nullptr) return;
   peer->name = from.name;
-  peer->heard = now;
+  // It may just be back from a pause. But a firewall can also let calls pass only one way.
+  if (peer->row.identity != 0 && peer->unanswered < kCallsBeforeDoubt) peer->heard = now;
+  if (peer->unanswered >= kCallsBeforeDoubt && !std::exchange(peer->called_back, true)) call_by(*peer, now);
   if (!peer->listed) {
     list(*peer, {});
     if (!peer->seed) call_at(*peer, now + kSeedInterval);
@@ -101,6 +104,7 @@ void Directory::on_reply(Address from, const wire::DonorInfo& info, std::span<co
   Peer& peer = found->second;
   peer.name = info.name;
   peer.heard = now;
+  peer.called_back = false;
   const bool was_silent = std::exchange(peer.unanswered, 0) > 1;
   const bool is_new = peer.row.identity != info.identity;
   if (is_new || was_silent) {

@@ -82,6 +82,7 @@ class Directory {
     bool seed = false;
     bool listed = false;
     bool remembered = false;
+    bool called_back = false;  // Since its last answer.
     uint32_t unanswered = 0;
     uint64_t digest = 0;
     Instant heard{};

@@ -295,7 +295,8 @@ class Rig(Cluster):
     def status(self):
         """Fails if a daemon has ended that was not killed. Another thread may be killing one."""
         for name, daemon in list(self._daemons.items()):
-            assert daemon.poll() is None or daemon in self._killed, f"{name} ended with status {daemon.returncode}"
+            assert daemon.poll() is None or daemon in self._killed, \
+                f"{name} ended with status {daemon.returncode}: {self.logs()[name][-300:]}"
         return super().status()
 
     def status_of_all_donors(self):

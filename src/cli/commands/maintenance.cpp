@@ -19,11 +19,21 @@ constexpr Duration kDrainStall = 10s;
 
 using DonorAction = Result<int> (*)(const Settings&, Fleet&, const Survey&, const Node& donor);
 
+// Donors that have just started get a moment to meet.
+Survey settled_survey(Fleet& fleet) {
+  constexpr Duration kTimeToMeet = 5s;
+  for (const Instant began = clock_now();; std::this_thread::sleep_for(kDrainPoll)) {
+    Survey survey = fleet.survey();
+    if (unproven_paths(survey) == cuts_between_donors(survey) || clock_now() - began > kTimeToMeet)
+      return survey;
+  }
+}
+
 template <DonorAction action>
 Result<int> on_donor(const Invocation& call) {
   auto fleet = Fleet::open(call.settings);
   FARFENCE_TRY(fleet);
-  const Survey survey = fleet->survey();
+  const Survey survey = settled_survey(*fleet);
   const auto donor = find_node(survey.donors, call.settings.get("DONOR"), "donor");
   FARFENCE_TRY(donor);
   return action(call.settings, *fleet, survey, **donor);

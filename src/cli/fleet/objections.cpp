@@ -218,7 +218,7 @@ std::vector<std::string> objections_to_stopping(const Survey& survey, const Node
   object_to_lack_of_room(survey, donor, kLeastCopies, objections);
   if (objections.empty()) object_to_misplaced_room(survey, donor, objections);
   if (is_down(survey, donor)) return objections;
-  if (const auto cuts = cuts_between_donors(survey, &donor); !cuts.empty())
+  if (const auto cuts = unproven_paths(survey, &donor); !cuts.empty())
     objections.push_back("a repair may be impossible, since there is no contact from " + some_of(cuts));
   const uint64_t unchecked = total_of(survey.hosts, "unchecked_bytes");
   if (const uint64_t single = total_of(survey.hosts, "single_copy_bytes"); single > unchecked)

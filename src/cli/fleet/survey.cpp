@@ -73,6 +73,25 @@ void tell_namesakes_apart(std::vector<Node>& hosts) {
   }
 }
 
+constexpr double kSilentSeconds = 15;  // Donors call each other every ten or eleven.
+
+std::vector<std::string> silent_paths(const Survey& survey, double least_uptime, const Node* except) {
+  const auto counts = [&](const Node& donor) {
+    return &donor != except && donor.status && donor.status->value("uptime_seconds", 0.0) > least_uptime;
+  };
+  std::vector<std::string> cuts;
+  for (const Node& witness : survey.donors | std::views::filter(counts)) {
+    std::set<std::string> heard{witness.name};
+    for (const Json& entry : list_of(witness, "donors")) {
+      if (entry.value("seconds_since_heard", 0.0) <= kSilentSeconds) heard.insert(entry.at("name"));
+    }
+    for (const Node& other : survey.donors | std::views::filter(counts)) {
+      if (!heard.contains(other.name)) cuts.push_back(witness.name + " to " + other.name);
+    }
+  }
+  return cuts;
+}
+
 }  // namespace
 
 uint64_t total_of(const std::vector<Node>& nodes, const char* key) {
@@ -182,22 +201,12 @@ std::optional<std::string> Views::ailment_of(const Node& donor) const {
   return fmt::format("{} is {} (seen from {})", donor.name, ailment, some_of(hosts));
 }
 
-std::vector<std::string> cuts_between_donors(const Survey& survey, const Node* except) {
-  constexpr double kSilentSeconds = 15;  // Donors call each other every ten or eleven.
-  const auto counts = [&](const Node& donor) {
-    return &donor != except && donor.status && donor.status->value("uptime_seconds", 0.0) > kSilentSeconds;
-  };
-  std::vector<std::string> cuts;
-  for (const Node& witness : survey.donors | std::views::filter(counts)) {
-    std::set<std::string> heard{witness.name};
-    for (const Json& entry : list_of(witness, "donors")) {
-      if (entry.value("seconds_since_heard", 0.0) <= kSilentSeconds) heard.insert(entry.at("name"));
-    }
-    for (const Node& other : survey.donors | std::views::filter(counts)) {
-      if (!heard.contains(other.name)) cuts.push_back(witness.name + " to " + other.name);
-    }
-  }
-  return cuts;
+std::vector<std::string> cuts_between_donors(const Survey& survey) {
+  return silent_paths(survey, kSilentSeconds, nullptr);
+}
+
+std::vector<std::string> unproven_paths(const Survey& survey, const Node* except) {
+  return silent_paths(survey, 0, except);
 }
 
 std::vector<Node> accepting_donors(const Survey& survey, const Node* except) {

@@ -91,8 +91,10 @@ class Views {
   std::map<std::string, OfDonor> by_address_;
 };
 
-// As "a to b", for each running donor that has long heard nothing of another. A repair goes that way.
-std::vector<std::string> cuts_between_donors(const Survey& survey, const Node* except = nullptr);
+// As "a to b", for each running donor that has long had no answer from another. A repair goes that way.
+std::vector<std::string> cuts_between_donors(const Survey& survey);
+// The same, and also those of donors that have only just started, which may yet get one.
+std::vector<std::string> unproven_paths(const Survey& survey, const Node* except = nullptr);
 // The donors that take new copies, leaving out `except`.
 std::vector<Node> accepting_donors(const Survey& survey, const Node* except = nullptr);
 size_t failure_domains_of(const std::vector<Node>& donors);

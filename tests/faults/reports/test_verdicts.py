@@ -47,6 +47,16 @@ def test_no_repair_is_promised_between_donors_that_cannot_reach_each_other(make_
     wait_until(lambda: rig.cli("ok-to-stop", "donor0", check=False).returncode == 0, PATIENCE)
 
 
+@pytest.mark.parametrize("calls", ["", "ct state new"], ids=["all", "its own"])
+def test_nor_with_a_new_donor_whose_calls_are_dropped(make_rig, calls):
+    rig = make_rig(donors=2)
+    writer(rig, 0, "1 1")
+    rig._filter([f"{rig._between(['donor2'], ['donor0', 'donor1'])} {calls} drop;"])
+    rig.add_donor(512)
+    wait_until(lambda: len(rig.node("host0").get("donors", [])) == 3, PATIENCE)
+    assert "donor2 to donor1" in refusal(rig, "ok-to-stop", "donor0")
+
+
 def test_a_donor_that_no_host_hears_may_be_stopped_and_forgotten(rig):
     program = writer(rig, 0, "1 1")
     rig.kill("donor0")
