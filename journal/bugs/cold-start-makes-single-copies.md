@@ -1,6 +1,6 @@
 # A cold start on slow links leaves single copies
 
-**Found** [earlier](../overload.md#what-is-left), and shown again by a model that tested 0.4.0. Hosts with no `link` setting begin to write over links of 120 Mbit/s with queues of 100 ms. No node fails, but some pages have one complete copy for a moment. **Open.**
+**Found** [earlier](../overload.md#what-is-left), and shown again by a model that tested 0.4.0. Hosts with no `link` setting begin to write over links of 120 Mbit/s with queues of 100 ms. No node fails, but some pages have one complete copy for a moment.
 
 **Cause.** The rate starts at 25 Gbit/s, so the queues fill. Heartbeats then take over 60 ms, sound donors are called silent, and writes go around them.
 
@@ -13,10 +13,12 @@
 | Starting at 100 Mbit/s | Once | 0.14 s |
 
 That nearly cures it, but was not kept. The rate rises only under load, so every node on a fast link would begin its first scan or repair at a 250th of its speed, and neither that cost nor the other tests were run.
-It is the next thing to try. Counting the pages that donors pulled showed nothing: they pulled more with fewer silences, probably to rebalance.
+Counting the pages that donors pulled showed nothing: they pulled more with fewer silences, probably to rebalance.
 
 Giving heartbeats [a queue of their own in the donor](../donor-threads.md) did not cure it, since the queue that delays them is the link's.
 
 **Not only at a cold start.** A model found that 0.6.0 does the same whenever jobs on several hosts start together after a few seconds of rest. By its reading, their first writes go out before any credit or delay has come back.
 
-**Tests,** expected to fail: `test_a_cold_start_on_slow_links_leaves_no_copy_out` in `tests/faults/network/test_unknown_link_rates.py`, and `test_jobs_start_together_over_slow_links_after_a_rest` in `tests/faults/network/test_stalls_beside_bad_links.py`.
+**Fix.** Each process could send hundreds of pages before any answer. Its [window](../own-load.md) now starts small, and follows the queues that its replies have met.
+
+**Tests.** `src/host/link/flow_window_test.cpp`, `test_a_cold_start_on_slow_links_leaves_no_copy_out` in `tests/faults/network/test_unknown_link_rates.py`, and `test_jobs_start_together_over_slow_links_after_a_rest` in `tests/faults/network/test_stalls_beside_bad_links.py`.

@@ -1,9 +1,17 @@
-# When many programs fill memory at once, accesses wait seconds (open)
+# When many programs fill memory at once, accesses wait seconds
 
 **Found by** a model, in 0.6.0.
 
 **How it shows.** 144 programs on four hosts each write 12 MiB to three donors that take in 200 Mbit/s, with no `link` set. Up to 92 of them waited over a second in one access, and the longest 4.3 s.
 
-**Cause,** read from the code and not confirmed. A full process gets a frame only when a write is acknowledged. `LinkScheduler::pages_per_message` sizes messages by the host's link and not by the donor's credit, so each process waits while all the others send 15 pages.
+**Causes.** Each program's share of those links is under 50 pages a second, and a full process gets a frame only when a write is acknowledged.
 
-**Test,** expected to fail: `test_many_programs_fill_their_memory_at_once_over_slow_links` in `tests/faults/network/test_stalls_beside_bad_links.py`.
+1. A process above its quota forfeits up to 64 frames, and its faults waited until all those pages had left. A service gets above its quota when it overdraws because its write-backs seem stalled.
+2. Messages were sized by the host's link, and not by the donor's credit, so a job waited while all the others sent 15 pages.
+
+The first guess named only the second. With that and the [windows](../own-load.md) changed, 95 and 102 programs still waited over a second. On the host that was looked at, all of them were services.
+
+**Fix.** Forfeits lapse when a fault has waited for 200 ms, unless a reservation waits for those frames. Writes are short enough for all busy processes to have a turn in 50 ms.
+At first only a wait for a free frame ended the forfeits. Accesses, probably to pages in the outbox, then still took up to 1.8 s. With any wait counting, the longest access took 0.74 s.
+
+**Tests.** `WritesAreShorterIfManyFlowsShareLittleCredit` in `src/host/link/link_scheduler_test.cpp`, and `test_many_programs_fill_their_memory_at_once_over_slow_links` in `tests/faults/network/test_stalls_beside_bad_links.py`.

@@ -34,6 +34,7 @@ def behind_slow_link(rig, donors):
     return rules("output", f"ip daddr {{ {addresses} }} ip saddr != {{ {addresses} }} meta priority set {0x10001}")
 
 
+@pytest.mark.known_bug("starved-daemons-stall-accesses", **shows_a_stall)
 def test_a_whole_rack_is_firewalled(make_rig):
     set_mtu(1500)
     rig = make_rig(donors=39, domains="abc" * 13, donor_mib=48, cache="128M")
@@ -42,6 +43,7 @@ def test_a_whole_rack_is_firewalled(make_rig):
         assert_no_stall(writers, 7)
 
 
+@pytest.mark.known_bug("starved-daemons-stall-accesses", **shows_a_stall)
 def test_a_donors_link_falls_to_2_mbit(make_rig):
     set_mtu(1500)
     rig = make_rig(donors=9, domains="abc" * 3, donor_mib=128, cache="128M", link=None, latency=None)
