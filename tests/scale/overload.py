@@ -25,7 +25,7 @@ from local_cluster import MiB, execute  # noqa: E402
 from tunnelled import TunnelledRig  # noqa: E402
 
 CLONE_NEWNET = 0x40000000
-VERDICT = re.compile(r"donor\d+ is (silent|down|late|deaf|far slower)")
+VERDICT = re.compile(r"donor\d+ is (silent|down|late|deaf|leaving requests|far slower)")
 
 
 def fill(rig, programs, mib):

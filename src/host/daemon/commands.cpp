@@ -61,7 +61,7 @@ Json describe(const DonorReport& donor, uint64_t sole_copies) {
                     : donor.view.draining ? "draining"
                                           : "up"},
           {"draining", donor.view.draining},
-          {"ailment", donor.view.ailing() ? Json(describe(donor.view.ailment)) : Json()},
+          {"ailment", donor.view.ailing() ? Json(describe_ailment(donor.view)) : Json()},
           {"copies", donor.copies},
           {"sole_copies", sole_copies},
           {"round_trip_seconds", to_seconds(donor.round_trip)}};

@@ -21,17 +21,6 @@ enum class Ailment : uint8_t {
   mute,        // It answers nothing on its bulk port, so it counts as silent, and then as down.
 };
 
-constexpr std::string_view describe(Ailment ailment) {
-  constexpr std::array kWords{
-      "sound", "far slower than its peers: check its link and its processor",
-      "losing writes, though it passes trials: check its link for errors, a short queue or a dead bond "
-      "member",
-      "restarting again and again: read its log",
-      "deaf to pages, though it answers heartbeats: check its link, its processor, and the firewall for its "
-      "bulk port"};
-  return kWords[static_cast<size_t>(ailment)];
-}
-
 // One host's opinion of one donor. Hosts need not agree.
 struct DonorView {
   Address address;
@@ -40,6 +29,7 @@ struct DonorView {
   uint32_t domain = 0;
   Health health = Health::silent;
   Ailment ailment = Ailment::none;
+  bool starved = false;   // It is mute, and says that requests reach it and lie unread.
   bool late = false;      // Its trial is going badly. Work goes around it meanwhile, but no copy is moved.
   bool expected = false;  // It has stopped, and said that it would soon be back. No copy is moved meanwhile.
   bool draining = false;
@@ -57,6 +47,20 @@ struct DonorView {
   [[nodiscard]] double fill() const { return static_cast<double>(committed_extents) / capacity_extents; }
   bool operator==(const DonorView&) const = default;
 };
+
+constexpr std::string_view describe_ailment(const DonorView& donor) {
+  if (donor.starved)
+    return "leaving requests unread, though they reach it: it is short of cores, or its bulk threads are "
+           "stuck";
+  constexpr std::array kWords{
+      "sound", "far slower than its peers: check its link and its processor",
+      "losing writes, though it passes trials: check its link for errors, a short queue or a dead bond "
+      "member",
+      "restarting again and again: read its log",
+      "deaf to pages, though it answers heartbeats: check its link, its processor, and the firewall for its "
+      "bulk port"};
+  return kWords[static_cast<size_t>(donor.ailment)];
+}
 
 using FleetView = std::vector<DonorView>;  // By DonorIndex.
 

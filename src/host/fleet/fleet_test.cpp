@@ -43,6 +43,7 @@ TEST_F(FleetTest, ADonorThatHasYetToReadItsRequestsIsNotGoneAround) {
   donors_[0] = {.firewalled = true, .busy = true};
   EXPECT_FALSE(comes_to_pass(&DonorView::avoided, 450ms));
   EXPECT_TRUE(comes_to_pass(&DonorView::ailing, 300ms));
+  EXPECT_TRUE(fleet_.view()[0].starved);
 }
 
 TEST_F(FleetTest, ASlowDonorIsAvoidedSoonAndNamedLater) {

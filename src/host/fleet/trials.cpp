@@ -319,15 +319,15 @@ void Trials::convict(DonorIndex index, Ailment ailment, Instant now) {
 
 void Trials::announce(DonorIndex index, Ailment ailment, Instant now) {
   DonorView view = view_[index];
-  if (ailment != view.ailment) {
-    spdlog::info("donor {} is {}", fleet_.name_of(index), describe(ailment));
-    if (view.ailment == Ailment::mute) {
-      donors_[index].silent_from = kNever;
-      fleet_.pulse_of(index).hurry(now);
-    }
+  if (view.ailment == Ailment::mute && ailment != Ailment::mute) {
+    donors_[index].silent_from = kNever;
+    fleet_.pulse_of(index).hurry(now);
   }
   view.ailment = ailment;
+  view.starved = ailment == Ailment::mute && donors_[index].busy;
   view.late = false;
+  if (describe_ailment(view) != describe_ailment(view_[index]))
+    spdlog::info("donor {} is {}", fleet_.name_of(index), describe_ailment(view));
   fleet_.update(index, view);
 }
 

@@ -4,14 +4,11 @@ import contextlib
 import re
 from pathlib import Path
 
-import pytest
-
 from local_cluster import MiB
 from donors.test_short_of_cores import FUTEX
 from reports.test_long_waits import SLEEPING_CALLS, stop_in_its_sleep
 
 
-@pytest.mark.known_bug("starved-donors-are-blamed", shows="was called deaf", depends_on_timing=True)
 def test_it_is_gone_around_but_not_called_deaf(rig):
     recorder = rig.recorder(size=8 * MiB)
     with contextlib.ExitStack() as stopped:

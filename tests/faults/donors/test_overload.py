@@ -16,4 +16,4 @@ def test_the_donor_that_has_the_longest_queue_is_not_blamed(own_network, make_cl
         rig.await_progress(100)
     rig.outlast_grace()
     rig.verify()
-    assert not re.findall("donor. is (?:late|far slower|deaf)", "".join(rig.logs().values()))
+    assert not re.findall("donor. is (?:late|far slower|deaf|leaving requests)", "".join(rig.logs().values()))

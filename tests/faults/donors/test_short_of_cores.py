@@ -47,5 +47,5 @@ def test_donors_whose_bulk_threads_all_lack_a_core_are_not_blamed(rig):
     await_ok(recorder.process, "it to work")
     rig.await_progress()
     rig.verify()
-    verdicts = re.findall("donor. is (?:far slower|deaf)", rig.logs()["host0"])
+    verdicts = re.findall("donor. is (?:far slower|deaf|leaving requests)", rig.logs()["host0"])
     assert not verdicts, f"sound donors were blamed: {verdicts}"
