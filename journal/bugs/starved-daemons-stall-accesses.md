@@ -14,7 +14,7 @@
 | A quota of 10% of a core for all its daemons | 0.50 |
 | A quota of 3% | 1.30 |
 
-**The ailing donor is not the cause.** Later runs under the quota of 3%, on a busy machine, gave these:
+**In the test below, the ailing donor is not the cause.** Later runs under the quota of 3%, on a busy machine, gave these:
 
 | | Longest access, s | Runs |
 |---|--:|--:|
@@ -28,3 +28,6 @@ So no rule about donors can pass the test. Fewer wake-ups were not tried: they w
 
 **Test.** `test_no_access_waits_a_second_beside_a_firewalled_donor` in `tests/faults/donors/test_short_of_cores.py`, an expected failure. It uses the quota of 3%, which takes nothing from other tests.
 A quota holds up every thread alike, so it shows the missed bound, and not that cause. Better priorities alone would not make it pass.
+
+`test_a_whole_rack_is_firewalled`, in `tests/faults/network/test_stalls_beside_bad_links.py`, shows it too. With three fleets of 39 donors on four cores, at a load average of 100 to 260,
+it missed the second in 6 of 19 runs, with up to 4.2 s. Its fault otherwise costs 0.3 to 0.4 s.

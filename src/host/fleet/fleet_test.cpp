@@ -593,6 +593,8 @@ TEST_F(TrialsTest, AQueueThatAllDonorsShareIsBorne) {
 
 TEST_F(TrialsTest, ADonorWithALongRoundTripIsNotWaitedForLongerWhenItDies) {
   grow_queue(0, 300ms);
+  run_for(1s);
+  ASSERT_TRUE(fleet_.view()[0].sound());
   donors_[0].alive = false;
   fleet_.note_overdue(0);
   EXPECT_TRUE(first_is_shunned_within(600ms));
@@ -638,15 +640,15 @@ TEST_F(TrialsTest, MostDonorsAreCalledSlowIfTheRestHaveRoomInTwoDomains) {
 }
 
 TEST_F(TrialsTest, AnAllocationGetsPastMostDonorsLosingGrants) {
-  for (size_t donor = 0; donor < 36; ++donor) donors_[donor].loses_grants = true;
-  Commitment commitment = commit(20);
+  for (size_t donor = 0; donor < 30; ++donor) donors_[donor].loses_grants = true;
+  Commitment commitment = commit(100);
   EXPECT_EQ(verdict_within(commitment, 10s), channel::Refusal::none);
 }
 
 TEST_F(TrialsTest, AnAllocationGoesAroundARackThatLosesGrants) {
   set_first_rack({.loses_grants = true});
-  Commitment commitment = commit(200);
-  EXPECT_EQ(verdict_within(commitment, 500ms), channel::Refusal::none);
+  Commitment commitment = commit(500);
+  EXPECT_EQ(verdict_within(commitment, 400ms), channel::Refusal::none);
 }
 
 TEST_F(TrialsTest, ThePrompterCopyIsRead) {
