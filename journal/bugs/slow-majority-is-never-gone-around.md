@@ -8,4 +8,4 @@
 
 **Fix.** Both ask `Trials::can_do_without`, which blames a majority if the rest have room in two domains. Witnesses come from another domain.
 
-**Tests.** `test_a_rack_that_has_most_of_the_donors_stays_slow` in `tests/faults/network/test_stalls_beside_bad_links.py`. `MostDonorsAreCalledSlowIfTheRestHaveRoomInTwoDomains` and `AnAllocationGetsPastMostDonorsLosingGrants` in `src/host/fleet/fleet_test.cpp`.
+**Tests.** `test_a_rack_that_has_most_of_the_donors_stays_slow` in `tests/faults/network/test_stalls_beside_bad_links.py`. `MostDonorsAreCalledSlowIfTheRestHaveRoomInTwoDomains` in `src/host/fleet/fleet_test.cpp`. No test shows the old rule for lossy donors doing harm.
