@@ -13,13 +13,17 @@ After 20 ms an `mremap` *lends* the mutex between its steps. It lets in `mmap`, 
 **Second fix.** `mprotect`, `mlock` and `MADV_POPULATE_*` had the same fault: at 250 Mbit/s, calls on 48 MiB held another thread's `mmap` for 1.8 to 2.9 s. They now work in steps of 1 MiB, and lend the mutex too.
 An `mremap` or `mlock` of up to 4 MiB may borrow it. That needed a fifth hold, until a range that is held already took no second slot. A `fork` that finds the mutex lent gives `malloc`'s locks up while it waits.
 
-**Left.** A larger `mremap` or `mlock`, `fork`, and the library's calls still wait for the whole call. All do if a move's destination is partly unmapped and partly in use, or while its pages are copied out to local memory.
+Another model then showed that a second long `mprotect` borrowed the mutex and kept it. It now waits its turn.
+
+**Left.** A step lets in about one call, so with 48 threads that model saw each wait over a second at 250 Mbit/s. A small `mremap` with its `mmap`s and `munmap` took 1.2 s there in 2 of 20 runs on busy cores.
+A larger `mremap` or `mlock`, an `mprotect` that must write back over 4 MiB, `fork`, and the library's calls still wait for the whole call. All do if a move's destination is partly unmapped and partly in use, or while its pages are copied out to local memory.
 Two long moves that both lend would need more holds than the channel has, and a daemon of 0.6.0 would not honour further ones.
 
 **Tests,** in `tests/faults/calls/test_stalls_in_long_calls.py`:
 
 - `test_other_threads_allocate_while_a_fork_moves_copies`
 - `test_other_threads_allocate_during_an_mremap`, beside `OneStep.OtherCallsGoOnBesideALongMremap`
-- `test_a_small_mremap_overtakes_a_large_one`
+- `test_small_mremaps_end_during_a_large_one`, and `test_a_small_mremap_overtakes_a_large_one`, which may fail
+- `test_other_threads_allocate_beside_two_long_mprotects`
 - `test_other_threads_allocate_while_a_call_sends_or_fetches_many_pages`
 - `test_a_middling_mremap_overtakes_a_large_one`, which is expected to fail

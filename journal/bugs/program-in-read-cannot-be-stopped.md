@@ -1,4 +1,4 @@
-# A program cannot be stopped while a thread reads a file into far memory (open for freezers and Landlock)
+# A program cannot be stopped while a thread reads a file into far memory (partly open)
 
 **Found by** a model, in 0.6.0.
 
@@ -22,6 +22,8 @@ A signal or an `exec` ends the tracing. A daemon under a seccomp filter does not
 - The rest of the call is larger than the headroom. Without that bound, a stopped program could keep 2 GiB for each thread from its neighbours.
 - The call needs a page of the unfinished order, which only the evictor can settle. That is our reading of why 3 of 24 runs still hung, when a program read into the same 16 MiB again and again. With new memory, none of 20 did.
 
+Another model showed that a stop signal still fails if a further thread stops inside `fork` or `mremap`. By reading, that call's hold or turn then keeps the reader waiting. To continue that thread would run the program's own code.
+
 An evictor that is a process of its own would not stop with the program. It would be a redesign of attaching, `fork` and every restart, and a freezer would still stop it.
 
-**Tests.** `tests/faults/calls/test_stop_signals.py`, whose case of Landlock is expected to fail. `test_a_program_stops_though_a_thread_is_reading_into_far_memory`, in `tests/faults/calls/test_uncommon_habits.py`, allows 4 s and may still fail on a busy machine.
+**Tests.** `tests/faults/calls/test_stop_signals.py`, whose cases of Landlock and `fork` are expected to fail. `test_a_program_stops_though_a_thread_is_reading_into_far_memory`, in `tests/faults/calls/test_uncommon_habits.py`, allows 4 s and may still fail on a busy machine.

@@ -12,8 +12,10 @@ A write waited as long as the repair took, which was 1 to 2 s.
 | Give the child the copies that are up, and let it run | It could lose pages to one donor's death while the other is merely restarting |
 | **The same, but the child waits for its own repair** | Kept |
 
-**Fix.** After 150 ms of waiting for repair, the second snapshot makes do with one clone of each extent. The parent goes on once the child has adopted it. The child stays inside `fork` until it has all its copies.
+**Fix.** If it waits for repair 150 ms after it began, the second snapshot makes do with one clone of each extent. The parent goes on once the child has adopted it. The child stays inside `fork` until it has all its copies.
 If that is hopeless, or a page is lost meanwhile, it is killed with a message before it has run any of the program.
+
+Our first version counted those 150 ms only from when the donor was found silent. A write then waited 0.27 simulated seconds, against a bound of 0.25 (seed 3000000005).
 
 **Cost.** Parent and child are repaired separately, so those extents are copied twice. If the surviving donor loses its store during that wait, the child is killed, even if the first comes back within seconds.
 The writes still wait for a new daemon's audit, and for moves if no donor of an extent has room for its clone. A program or daemon of 0.6.0 waits as before.

@@ -54,10 +54,16 @@ bool has_foreign_pages(const Arena& arena, uintptr_t address, size_t bytes) {
          arena.regions().any_of(*pages, [](const Region& region) { return region.usage.is_foreign(); });
 }
 
-std::unique_lock<Mutex> lock_for_range(const Arena& arena, const SystemCall& call) {
+std::unique_lock<Mutex> lock_for_range(const Attachment& attachment, const SystemCall& call) {
+  const Arena& arena = attachment.arena;
   if (call.number == SYS_mincore) return std::unique_lock(arena.mutex());  // It may write to a held page.
-  return may_wait_for_pages(call) ? LongCall::lock_to_fetch(arena, call.arguments[0], call.arguments[1])
-                                  : LongCall::lock_beside(arena, call.arguments[0], call.arguments[1]);
+  const std::optional<PageRange> pages = arena.pages_at(call.arguments[0], call.arguments[1]);
+  const bool writes_back = (call.number == SYS_mprotect || call.number == SYS_pkey_mprotect) &&
+                           (call.arguments[2] & PROT_WRITE) == 0 && pages && pages->count > kExtentPages &&
+                           !attachment.host.evictor.channel().unprotected.all(false, *pages);
+  return writes_back || may_wait_for_pages(call)
+             ? LongCall::lock_to_fetch(arena, call.arguments[0], call.arguments[1])
+             : LongCall::lock_beside(arena, call.arguments[0], call.arguments[1]);
 }
 
 // These two leave the mutex alone for local memory, where a call may block for long on a file.
@@ -88,7 +94,7 @@ long handle_range_call(Attachment& attachment, const SystemCall& call) {
       attachment.arena.is_plainly_empty(address, bytes))
     return 0;
   const Arena& arena = attachment.arena;
-  const auto lock = lock_for_range(arena, call);
+  const auto lock = lock_for_range(attachment, call);
   const auto pages = arena.pages_at(page_start(address), bytes + (address % kPageBytes));
   const LongCall whole(arena, {pages.value_or(PageRange{0, kArenaPages})});
   if (may_wait_for_pages(call)) stay_killable(attachment);

@@ -1,5 +1,6 @@
 """A large fork or mremap holds up neither the process's other threads nor its donors."""
 
+import sys
 import time
 from pathlib import Path
 
@@ -10,6 +11,23 @@ from fleets import await_memory, fullest, holds_within, loads, problems
 from runs import start_host
 
 ALLOCATE = "thread; repeat; borrow 1; sleep 10000"
+PROTECTORS = """
+import ctypes, mmap, threading, time
+def protect(memory):
+    ctypes.CDLL(None).mprotect(ctypes.byref(ctypes.c_char.from_buffer(memory)), len(memory), mmap.PROT_READ)
+blocks, longest = [mmap.mmap(-1, 40 << 20, mmap.MAP_PRIVATE) for _ in range(2)], 0
+for block in blocks:
+    block[::4096] = b"x" * (len(block) // 4096)
+threads = [threading.Timer(0.2 * index, protect, [block]) for index, block in enumerate(blocks)]
+for thread in threads:
+    thread.start()
+while any(thread.is_alive() for thread in threads):
+    began = time.monotonic()
+    mmap.mmap(-1, 4096, mmap.MAP_PRIVATE).close()
+    longest = max(longest, time.monotonic() - began)
+    time.sleep(0.01)
+print(longest)
+"""
 
 
 def await_child(actor):
@@ -31,6 +49,7 @@ def test_other_threads_allocate_during_an_mremap(make_rig):
     assert_no_stall([job], 0, "an allocation")
 
 
+@pytest.mark.known_bug("long-calls-hold-up-other-threads", shows="a small mremap waited", depends_on_timing=True)
 def test_a_small_mremap_overtakes_a_large_one(make_rig):
     job = Actor(make_rig(link="250Mbit"), "job", "fill 32", "thread; repeat; borrow 1 1; sleep 10000", "move",
                 limit="4M")
@@ -42,6 +61,17 @@ def test_a_middling_mremap_overtakes_a_large_one(make_rig):
     job = Actor(make_rig(link="250Mbit"), "job", "fill 32", "thread; repeat; borrow 8 1; sleep 10000", "move",
                 limit="4M")
     assert_no_stall([job], 0, "an mremap")
+
+
+def test_small_mremaps_end_during_a_large_one(make_rig):
+    job = Actor(make_rig(link="250Mbit"), "job", "fill 32", "thread; move; repeat 1; sleep 1", "sleep 300000",
+                limit="4M")
+    assert job.do("borrow 1 1", "rounds") == 0, "the large one ended first"
+
+
+def test_other_threads_allocate_beside_two_long_mprotects(make_rig):
+    rig = make_rig(link="250Mbit", cache="192M")
+    assert float(rig.run([sys.executable, "-c", PROTECTORS], limit="128M").stdout) < 1
 
 
 @pytest.mark.parametrize("before, call", [("write", "protect 1"), (f"write; {FLUSH}", "lock")],
@@ -100,3 +130,12 @@ def test_the_snapshots_of_a_large_writer_leave_its_donors_in_good_standing(make_
     service.do("thread; repeat; sleep 1000000; reap; child; sleep 1000000; exit")
     assert not holds_within(15, lambda: {"DONOR_AILING", "SINGLE_COPY", "THIRD_COPY_MISSING"} & set(problems(rig))), \
         "no node failed, but writes went around a donor"
+
+
+@pytest.mark.known_bug("snapshot-without-headroom-crawls", shows="the child fetched", depends_on_timing=True)
+def test_a_snapshot_without_headroom_ends_and_reads_its_heap_from_the_cache(make_rig):
+    rig = make_rig(cache="64M")
+    service = Service(rig, "service", "fill 56", "thread; repeat; write-any", reserve="58M")
+    before = rig.counter("pages_read")
+    assert service.do("child; sleep 2000000; read-any 0 4000; exit", "reap") == 0
+    assert (fetched := rig.counter("pages_read") - before) < 400, f"the child fetched {fetched} pages"

@@ -45,6 +45,17 @@ def test_a_program_stops_in_a_longer_read_too_and_so_do_farfences_threads(make_r
     assert program.wait(60) == 0
 
 
+@pytest.mark.known_bug("program-in-read-cannot-be-stopped", shows="it does not stop", depends_on_timing=True)
+def test_a_program_stops_in_a_read_beside_a_fork(make_rig):
+    job = Actor(make_rig(link="1Gbit"), "job", "fill 16", "thread; repeat; load", "thread; repeat; helper", limit="4M")
+    for _ in range(4):
+        os.kill(job.pid, signal.SIGSTOP)
+        stopped = holds_within(6, lambda: os.waitid(os.P_PID, job.pid, os.WSTOPPED | os.WNOHANG))
+        os.kill(job.pid, signal.SIGCONT)
+        assert stopped, "it does not stop"
+        job.do("sleep 200000")
+
+
 # Ends with 2 if the kernel has no Landlock rules for all threads.
 LANDLOCKER = """
 import ctypes, mmap, os, threading

@@ -407,9 +407,12 @@ Calls::Verdict Calls::try_fork(Call& call, Outgoing& outgoing, Instant now) {
       verdict = refuse(call, Refusal::limit, allowed.error());
   }
   if (verdict == Refusal::host) call.cause = Charge::kNoRoomForState;
-  call.awaits_repair_since = snapshot_->awaits_repair() ? std::min(call.awaits_repair_since, now) : kNever;
-  const Duration patience = context_.channel.holds.forking ? kPatienceOfResumedTry : kPatienceOfTry;
-  if (!verdict && call.kind == Kind::fork_try && call.awaits_repair_since < now - patience) {
+  const bool is_resumed = context_.channel.holds.forking;  // Writes then wait from the start of the call.
+  call.awaits_repair_since =
+      is_resumed || snapshot_->awaits_repair() ? std::min(call.awaits_repair_since, now) : kNever;
+  const bool is_overdue =
+      call.awaits_repair_since < now - (is_resumed ? kPatienceOfResumedTry : kPatienceOfTry);
+  if (!verdict && call.kind == Kind::fork_try && snapshot_->awaits_repair() && is_overdue) {
     // The fork looks again next, and its wait goes on.
     looked_at_ = now;
     fork_waits_since_ = std::min(fork_waits_since_, now);
