@@ -66,12 +66,13 @@ def test_a_middling_mremap_overtakes_a_large_one(make_rig):
 def test_small_mremaps_end_during_a_large_one(make_rig):
     job = Actor(make_rig(link="250Mbit"), "job", "fill 32", "thread; move; repeat 1; sleep 1", "sleep 300000",
                 limit="4M")
-    assert job.do("borrow 1 1", "rounds") == 0, "the large one ended first"
+    assert job.do("borrow 1 1", "sleep 300000", "rounds") == 0, "the large one ended first"
 
 
 def test_other_threads_allocate_beside_two_long_mprotects(make_rig):
+    """The link needs 2.7 s for each."""
     rig = make_rig(link="250Mbit", cache="192M")
-    assert float(rig.run([sys.executable, "-c", PROTECTORS], limit="128M").stdout) < 1
+    assert float(rig.run([sys.executable, "-c", PROTECTORS], limit="128M").stdout) < 2
 
 
 @pytest.mark.parametrize("before, call", [("write", "protect 1"), (f"write; {FLUSH}", "lock")],
