@@ -53,13 +53,15 @@ bool is_living_thread(const std::filesystem::path& thread) {
   return fields >> flags && (flags & kExiting) == 0;
 }
 
-// Empty if it is ending.
-std::string membership_of(int pid) {
+// Empty if it is ending. That is asked only after a change, since the answer waits for an exec that is stuck.
+std::string membership_of(int pid, std::string_view before) {
   const std::string membership = cgroup_membership(std::to_string(pid));
-  return is_ending(pid) ? "" : membership;
+  return membership != before && is_ending(pid) ? "" : membership;
 }
 
-std::vector<MemoryBound> limited_cgroups(int pid) { return limited_cgroups(pid, membership_of(pid)); }
+std::vector<MemoryBound> limited_cgroups(int pid) {
+  return limited_cgroups(pid, cgroup_membership(std::to_string(pid)));
+}
 
 std::map<std::filesystem::path, uint64_t> frames_by_cgroup(std::span<const PlacedReservation> reservations) {
   std::map<std::filesystem::path, uint64_t> frames;
@@ -198,15 +200,16 @@ bool MemoryCgroups::has_any_growing_moved() {
   const std::set<int> growing = std::exchange(growing_, {});
   growing_lock.unlock();
   return std::ranges::any_of(growing, [&](int pid) {
-    const std::string membership = membership_of(pid);
+    const std::string membership = cgroup_membership(std::to_string(pid));
     const std::lock_guard lock(mutex_);
     const auto known = memberships_.find(pid);
-    return !membership.empty() && known != memberships_.end() && known->second != membership;
+    return known != memberships_.end() && known->second != membership;
   });
 }
 
 const std::vector<MemoryBound>& MemoryCgroups::limits_of(int pid) {
-  const auto [entry, is_new] = limits_.try_emplace(memberships_[pid] = membership_of(pid));
+  std::string& membership = memberships_[pid];
+  const auto [entry, is_new] = limits_.try_emplace(membership = membership_of(pid, membership));
   const bool is_blind = !entry->second.empty() && is_hidden(entry->second.front());  // This one may see more.
   if (is_new || is_blind) entry->second = limited_cgroups(pid, entry->first);
   return entry->second;
@@ -277,7 +280,12 @@ void MemoryCgroups::look_at(Group& group, Instant now) const {
   }
   look.used = group.bound.unreclaimable_bytes() / kPageBytes;
   look.limit = group.bound.bytes() / kPageBytes;
-  const CgroupPlan plan = plan_cgroup(look);
+  CgroupLook planned = look;
+  for (CacheRun::Holding& holding : planned.holdings) {
+    // Until it is taken over, its pages pass for local memory, and must not count twice.
+    if (restoring_ && holding.processes == 0) holding.reserved = 0;
+  }
+  const CgroupPlan plan = plan_cgroup(std::move(planned));
   group.account->settle(drawn_before, plan.left);
   group.local = plan.local;
   group.awaited = plan.awaited;
