@@ -10,3 +10,6 @@ Retrying a slice at a time was considered. It would not help in the first pass, 
 **Cost.** A pass can take 2.5 MiB of overdraft a second. Once the overdraft is spent, a fault waits for the pass as before.
 
 **Test.** `test_a_fault_does_not_wait_while_every_pinned_page_is_tried_again` in `tests/faults/hosts/test_unrelated_stalls.py`.
+On crowded cores its set-up ran out of its 60 s, before anything is timed. The pins exceed the quota, so the last 256 MiB pass through less than 1 MiB of frames, and each batch waits for a core several times.
+Beside seven other tests on three cores that went steadily at 2 MiB a second, and the program spent six times as long waiting for a core as running.
+Left to finish, it took 173 s, and the longest access then took 0.08 s. So the set-up now has 240 s, and the limit on an access is unchanged.

@@ -9,15 +9,15 @@ from pathlib import Path
 import pytest
 
 from local_cluster import SLOWNESS, MiB, execute, wait_until
-from record import CLIENTS, PATIENCE, await_ok
-from runs import tell
+from record import CLIENTS, PATIENCE
+from runs import next_line, tell
 from hosts.test_identity import Machines
 from hosts.test_copied_disks import copy_state_between_writes
 
 
-def start_stopwatch(rig, mib, threads=1, pinned_mib=0, **terms):
+def start_stopwatch(rig, mib, threads=1, pinned_mib=0, patience=PATIENCE, **terms):
     stopwatch = rig.start([CLIENTS / "stopwatch", mib * MiB, threads, pinned_mib * MiB], **terms)
-    await_ok(stopwatch, "the stopwatch to fill its memory")
+    assert next_line(stopwatch, patience) == "ok"
     return stopwatch
 
 
@@ -96,7 +96,8 @@ def test_a_daemon_aborts_while_its_log_is_stuck(unread_pipe, own_network, make_c
 
 def test_a_fault_does_not_wait_while_every_pinned_page_is_tried_again(larger_share, make_rig):
     rig = make_rig(donor_mib=3072, cache="2304M", unbacked=True)
-    stopwatch = start_stopwatch(rig, 256, pinned_mib=2112, limit="2048M")
+    # The pins leave it few frames to fill its memory through, which takes minutes on crowded cores.
+    stopwatch = start_stopwatch(rig, 256, pinned_mib=2112, patience=4 * PATIENCE, limit="2048M")
     time.sleep(8)
     assert_no_stall(stopwatch)
 
