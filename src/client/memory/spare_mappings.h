@@ -29,7 +29,7 @@ class SpareMappings {
   // same reason a move does not wait for one that is under way, but leaves room for it.
   static long call_beside(Mutex& mutex, long number, const Arguments& arguments) {
     ++local_calls_;
-    if (keepers_ != 0) mutex.lock_or_borrow(suffice).unlock();
+    if (keepers_ != 0) mutex.lock_or_borrow(suffice).release()->unlock();
     const long result = own_system_call(number, arguments);
     --local_calls_;
     return result;

@@ -56,7 +56,8 @@ bool has_foreign_pages(const Arena& arena, uintptr_t address, size_t bytes) {
 
 std::unique_lock<Mutex> lock_for_range(const Attachment& attachment, const SystemCall& call) {
   const Arena& arena = attachment.arena;
-  if (call.number == SYS_mincore) return std::unique_lock(arena.mutex());  // It may write to a held page.
+  if (call.number == SYS_mincore)
+    return arena.mutex().lock_or_borrow([] { return false; });  // It may write to a held page.
   const std::optional<PageRange> pages = arena.pages_at(call.arguments[0], call.arguments[1]);
   const bool writes_back = (call.number == SYS_mprotect || call.number == SYS_pkey_mprotect) &&
                            (call.arguments[2] & PROT_WRITE) == 0 && pages && pages->count > kExtentPages &&
@@ -78,7 +79,7 @@ long handle_mmap(Attachment& attachment, const SystemCall& call) {
     return SpareMappings::call_beside(attachment.host.mutex, SYS_mmap, call.arguments);
   }
   const auto lock = (flags & MAP_LOCKED) == 0 ? LongCall::lock_beside(attachment.arena, address, bytes)
-                                              : std::unique_lock(attachment.host.mutex);
+                                              : attachment.host.mutex.lock_or_borrow([] { return false; });
   if ((flags & MAP_LOCKED) != 0 || has_foreign_pages(attachment.arena, address, bytes))
     stay_killable(attachment);
   return attachment.calls.mmap(address, bytes, protection, flags, fd, offset);
