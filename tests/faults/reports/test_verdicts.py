@@ -53,7 +53,9 @@ def test_nor_with_a_new_donor_whose_calls_are_dropped(make_rig, calls):
     writer(rig, 0, "1 1")
     rig._filter([f"{rig._between(['donor2'], ['donor0', 'donor1'])} {calls} drop;"])
     rig.add_donor(512)
+    rig.restart("host0")  # It is now a seed.
     wait_until(lambda: len(rig.node("host0").get("donors", [])) == 3, PATIENCE)
+    rig.await_two_copies()
     assert "donor2 to donor1" in refusal(rig, "ok-to-stop", "donor0")
 
 
