@@ -11,4 +11,6 @@
 
 **Fix.** Pages that are on their way count as absent for granting a reservation, and as present for keeping one. Beyond their quarter of the margin, outboxes grow only into memory that is free.
 
-**Tests.** `test_a_reservation_that_does_not_fit_beside_the_first_local_memory` in `tests/faults/cache/test_cgroup_kills.py`, whose steps then killed nobody in 60 runs. `PagesOnTheirWayHideNoLocalMemory` and `AnOutboxDoesNotGrowIntoAReservationThatHasYetToLeave` have the sums.
+The first version counted empty frames twice, so a parent that wrote after `fork` waited for ever. `WhatIsPromisedCountsOnce` guards that.
+
+**Tests.** `test_a_reservation_that_does_not_fit_beside_the_first_local_memory` in `tests/faults/cache/test_cgroup_kills.py`. `PagesOnTheirWayHideNoLocalMemory` and `AnOutboxDoesNotGrowIntoAReservationThatHasYetToLeave` have the sums.

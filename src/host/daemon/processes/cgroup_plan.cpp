@@ -93,8 +93,7 @@ CgroupPlan plan_cgroup(CgroupLook look) {
                           .is_short = kept[i] < holding.reserved});
     holding.reserved = kept[i];
     for_headroom -= holding.headroom_wanted = std::min(holding.headroom_wanted, for_headroom);
-    promised +=
-        holding.empty + holding.free_to_copy + minus_or_zero(holding.processes * loose, holding.outboxes);
+    promised += minus_or_zero(holding.processes * loose, holding.outboxes);
     unclaimed += minus_or_zero(holding.reserved, std::max(holding.allowance, own_pages(holding)));
   }
   const std::vector<uint64_t> parts = divide_room(for_quotas, holdings);

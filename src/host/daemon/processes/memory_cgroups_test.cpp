@@ -128,6 +128,11 @@ TEST(PlanCgroup, AReservationStaysWhileAQuarterOfTheMarginIsLeft) {
   EXPECT_EQ(room.loose, 200);
 }
 
+TEST(PlanCgroup, WhatIsPromisedCountsOnce) {
+  const uint64_t left = plan_for({{.empty = 1000, .free_to_copy = 500}}).left.all;
+  EXPECT_EQ(left + 1500, plan_for({{.empty = 0}}).left.all);
+}
+
 TEST(PlanCgroup, WorkersOutboxesFitBesideTheReservation) {
   const Room room = plan_for({{.held = 50'000, .reserved = 50'000, .processes = 13}}).rooms[0];
   EXPECT_LE(room.now + 13 * room.loose, usable_frames(kRoom));
