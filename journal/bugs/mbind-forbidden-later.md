@@ -2,11 +2,11 @@
 
 **Found** by reading, and shown by a model that tested 0.4.0. An ordinary user's program puts a filter that forbids `mbind` on all its threads. No dirty page can then be [tested](../held-pages.md) and leave, and it is killed once it outgrows its quota.
 
-**Fix,** for a call through libc in a run. A lone thread's first filter reaches the evictor only as [a copy that spares its calls](evictor-outside-the-sandbox.md). Any other filter for all threads gets `EPERM` and a message, if it or an earlier one forbids `mbind` by its number.
+**Fix,** for a call through libc in a run. A lone thread's first filter reaches the evictor only as [a copy that spares its calls](evictor-outside-the-sandbox.md). Any other filter for all threads gets `EPERM` and a message, if it or an earlier one of that thread's forbids `mbind` by its number. At first any thread's counted, and a model showed that this refused harmless filters.
 
 **Cost.** Such a filter is refused even in a program that would never have outgrown its quota.
 
-**Not fixed** for a raw call, the library alone, or a later filter that looks at `mbind`'s arguments. Evicting untested could lose a read silently. Refusing every `SECCOMP_FILTER_FLAG_TSYNC` would stop sandboxes that work today, such as QEMU's.
+**Not fixed** for a raw call, the library alone, a filter that the caller has inherited from another thread, or a later filter that looks at `mbind`'s arguments. Evicting untested could lose a read silently. Refusing every `SECCOMP_FILTER_FLAG_TSYNC` would stop sandboxes that work today, such as QEMU's.
 
 A second look, by reading, found no way that is both safe and harmless:
 

@@ -100,6 +100,20 @@ def test_beside_another_thread_that_is_refused(cluster):
     assert_it_pages_and_may_still_dump_core(start(cluster, AS_A_USER + cluster.prefix(), steps))
 
 
+def test_so_is_a_filter_that_would_bring_such_a_one_with_it(cluster):
+    steps = forbidding(MBIND, FOR_ONE_THREAD) + forbidding(KCMP, FOR_ALL_THREADS, result=-1)
+    assert_it_pages_and_may_still_dump_core(start(cluster, AS_A_USER + cluster.prefix(), steps))
+
+
+def test_but_not_if_that_was_another_threads(cluster):
+    steps = f"""import threading
+worker = threading.Thread(target=exec, args=[{forbidding(MBIND, FOR_ONE_THREAD)!r}, globals()])
+worker.start()
+while os.path.exists(f"/proc/self/task/{{worker.native_id}}"): worker.join()
+{forbidding(KCMP, FOR_ALL_THREADS)}"""
+    assert_it_pages_and_may_still_dump_core(start(cluster, AS_A_USER + cluster.prefix(), steps))
+
+
 def test_the_program_is_still_killed_for_what_its_filter_kills_for(cluster):
     steps = forbidding(SOCKET, FOR_ALL_THREADS, KILL) + f"print('changed'); libc.syscall({SOCKET})"
     assert start(cluster, ["prlimit", "--core=0", *AS_A_USER, *cluster.prefix()], steps).wait(60) == -signal.SIGSYS

@@ -14,8 +14,8 @@ namespace {
 
 // Only the first can be shared, and it may forbid the calls by which the evictor is asked.
 constinit std::atomic<bool> has_installed_one = false;
-// A filter for all threads brings the earlier ones with it.
-constinit std::atomic<bool> one_forbids_mbind = false;
+// A filter for all threads brings its caller's earlier ones with it.
+constinit std::atomic<long> thread_without_mbind = 0;
 
 const sock_fprog* filter_of(const SystemCall& call) {
   return reinterpret_cast<const sock_fprog*>(call.arguments[2]);
@@ -51,15 +51,15 @@ bool installs_filter(const SystemCall& call) {
 }
 
 std::optional<long> install_programs_filter(Attachment& attachment, SystemCall call) {
-  bool forbids_mbind = one_forbids_mbind;
+  const bool forbids_mbind = always_forbids(filter_of(call), SYS_mbind);
+  const bool is_for_all = has_flag(call, SECCOMP_FILTER_FLAG_TSYNC);
+  const long thread = forbids_mbind || is_for_all ? sys(SYS_gettid) : 0;
   if (current_attachment() != nullptr) {
-    const bool is_for_all = has_flag(call, SECCOMP_FILTER_FLAG_TSYNC);
     const bool is_inside =
         !has_installed_one && attachment.is_own_process() && bring_evictor_inside(attachment.host, call);
-    if (always_forbids(filter_of(call), SYS_mbind)) forbids_mbind = true;
     if (is_for_all && is_inside) {
       call.arguments[1] &= ~SECCOMP_FILTER_FLAG_TSYNC;
-    } else if (is_for_all && forbids_mbind) {
+    } else if (is_for_all && (forbids_mbind || thread == thread_without_mbind)) {
       complain(
           {"refusing a seccomp filter for all threads, since farfence's would lose mbind, which paging "
            "needs"});
@@ -69,7 +69,7 @@ std::optional<long> install_programs_filter(Attachment& attachment, SystemCall c
   handle_system_call(attachment, call);  // It only prepares.
   const long result = raw_system_call(call.number, call.arguments);
   if (result >= 0) has_installed_one = true;
-  if (result >= 0 && forbids_mbind) one_forbids_mbind = true;
+  if (result >= 0 && forbids_mbind) thread_without_mbind = thread;
   return result;
 }
 
