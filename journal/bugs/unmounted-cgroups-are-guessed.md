@@ -16,3 +16,5 @@ Mounting the hierarchy privately was not built: a mount of version 2 from the ma
 **Still open.** If the program cannot see its cgroup either, or is in another user namespace, no guess is safe. Refusing every such run without a `--limit` would be, but would stop programs that work today.
 
 **Tests,** in `tests/faults/cache/test_cgroup_kills.py`: `test_a_program_in_the_cgroup_of_a_daemon_that_has_none_mounted` and the two after it. The expected failure is `test_a_program_in_a_small_cgroup_that_it_cannot_see_either`.
+
+Another model showed that reading through the program's mounts also fails if the daemon has a cgroup namespace of its own, as in an ordinary container, or if the program's first thread has ended.

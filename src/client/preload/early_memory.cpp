@@ -20,7 +20,7 @@ constexpr size_t kMostBytes = 9 << 20;
 // It asks for 17 MiB to read a pipe, however little comes, and forks no workers.
 constexpr size_t kMostBytesOfSort = 20 << 20;
 
-constexpr std::array kAdviceOnForks{MADV_DONTFORK, MADV_DOFORK, MADV_WIPEONFORK, MADV_KEEPONFORK};
+constexpr std::array kAdviceOnForks{MADV_DONTFORK, MADV_WIPEONFORK, MADV_KEEPONFORK};
 
 size_t most_bytes() { return program_name() == "sort" ? kMostBytesOfSort : kMostBytes; }
 
@@ -59,7 +59,7 @@ bool stays_held(Evictor& evictor, uintptr_t address, size_t bytes) {
 struct Traits {
   int protection = kReadWrite;
   bool is_locked = false;
-  ForkAdvice advice;
+  bool wipes_on_fork = false;
 };
 
 int protection_at(uintptr_t address) {
@@ -86,8 +86,7 @@ long map_far_like(MemoryCalls& calls, size_t bytes, size_t first_bytes, const Tr
     calls.munmap(address, bytes);
     return -ENOMEM;
   }
-  if (traits.advice.nothing) calls.madvise(address, bytes, MADV_DONTFORK);
-  if (traits.advice.zeros) calls.madvise(address, bytes, MADV_WIPEONFORK);
+  if (traits.wipes_on_fork) calls.madvise(address, bytes, MADV_WIPEONFORK);
   return address;
 }
 
@@ -177,7 +176,7 @@ long EarlyMemory::map(const Arguments& arguments) {
     highest_ = std::max(highest_, address + in_whole_pages(arguments[1]));
   }
   if (arguments[2] != kReadWrite || (arguments[3] & MAP_LOCKED) != 0) any_is_protected_or_locked_ = true;
-  remember({static_cast<uintptr_t>(address), arguments[1]}, {});
+  remember({static_cast<uintptr_t>(address), arguments[1]}, false);
   return address;
 }
 
@@ -192,10 +191,14 @@ std::optional<long> EarlyMemory::follow(Attachment& attachment, const SystemCall
   }
   if (attachment.is_own_process()) attachment.host.mutex.stay_killable();
   if (!is_one_mapping(address, in_whole_pages(bytes))) return -EFAULT;
-  Traits traits{.advice = mapping_at(address)->advice};
+  Traits traits{.wipes_on_fork = mapping_at(address)->wipes_on_fork};
   if (any_is_protected_or_locked_) {
     traits.protection = protection_at(address);
     traits.is_locked = is_locked_at(address);
+    if (traits.is_locked && traits.protection == PROT_NONE) {  // Far memory cannot be mapped so.
+      note_change(call);
+      return std::nullopt;
+    }
     sys(SYS_mprotect, address, bytes, traits.protection | PROT_READ);
   }
   const long grown = grow_into_far_memory(attachment, address, in_whole_pages(bytes), new_bytes, traits);
@@ -258,28 +261,27 @@ bool EarlyMemory::is_changed_by(const SystemCall& call) const {
 void EarlyMemory::note_change(const SystemCall& call) {
   const auto [address, bytes, third, fourth, fifth, sixth] = call.arguments;
   const bool protects = call.number == SYS_mprotect || call.number == SYS_pkey_mprotect;
-  if (address % kPageBytes != 0) return;  // The call will fail.
-  if (call.number == SYS_madvise)
-    return note_advice({address, in_whole_pages(bytes)}, static_cast<int>(third));
   if (call.number == SYS_mlock || call.number == SYS_mlock2 || (protects && (third & PROT_EXEC) == 0)) {
     any_is_protected_or_locked_ = true;
     return;
   }
+  if (address % kPageBytes != 0) return;  // The call will fail.
+  // What a child does not inherit is forgotten, since that child may map something else there.
+  if (const auto advice = static_cast<int>(third);
+      call.number == SYS_madvise && (advice == MADV_WIPEONFORK || advice == MADV_KEEPONFORK))
+    return note_wiping({address, in_whole_pages(bytes)}, advice == MADV_WIPEONFORK);
   for (const Range range : changed_by(call)) {
     if (range.bytes != 0) forget(range);
   }
 }
 
-void EarlyMemory::note_advice(Range range, int advice) {
+void EarlyMemory::note_wiping(Range range, bool wipes_on_fork) {
   for (const Mapping& mapping : mappings()) {
     const uintptr_t first = std::max<uintptr_t>(range.address, mapping.address);
     const uintptr_t end = std::min(range.address + range.bytes, mapping.address + mapping.bytes);
     if (first >= end) continue;
-    ForkAdvice now = mapping.advice;
-    if (advice == MADV_DONTFORK || advice == MADV_DOFORK) now.nothing = advice == MADV_DONTFORK;
-    if (advice == MADV_WIPEONFORK || advice == MADV_KEEPONFORK) now.zeros = advice == MADV_WIPEONFORK;
     forget({first, end - first});
-    remember({first, end - first}, now);
+    remember({first, end - first}, wipes_on_fork);
   }
 }
 
@@ -291,15 +293,15 @@ void EarlyMemory::forget(Range range) {
     if (!mapping.overlaps(range)) continue;
     const uintptr_t end = mapping.address + mapping.bytes;
     mapping.bytes = first - std::min<uintptr_t>(first, mapping.address);
-    if (after > first && after < end) remember({after, end - after}, mapping.advice);
+    if (after > first && after < end) remember({after, end - after}, mapping.wipes_on_fork);
   }
 }
 
-void EarlyMemory::remember(Range range, ForkAdvice advice) {
+void EarlyMemory::remember(Range range, bool wipes_on_fork) {
   const size_t entry = unused_entry();
   if (entry == mappings_.size()) return;
   mappings_[entry].address = range.address;
-  mappings_[entry].advice = advice;
+  mappings_[entry].wipes_on_fork = wipes_on_fork;
   mappings_[entry].bytes = in_whole_pages(range.bytes);
   if (entry == ever_used_) ++ever_used_;
 }

@@ -9,12 +9,6 @@
 
 namespace farfence::client {
 
-// What a child of fork gets of a mapping. The kernel cannot be asked.
-struct ForkAdvice {
-  bool nothing = false;
-  bool zeros = false;
-};
-
 class EarlyMemory {
  public:
   [[nodiscard]] bool holds(uintptr_t address) const;
@@ -55,8 +49,8 @@ class EarlyMemory {
     }
 
     std::atomic<uintptr_t> address = 0;
-    std::atomic<size_t> bytes = 0;  // Zero if the entry is unused.
-    std::atomic<ForkAdvice> advice;
+    std::atomic<size_t> bytes = 0;            // Zero if the entry is unused.
+    std::atomic<bool> wipes_on_fork = false;  // The kernel cannot be asked.
   };
 
   [[nodiscard]] std::span<const Mapping> mappings() const { return std::span(mappings_).first(ever_used_); }
@@ -68,9 +62,9 @@ class EarlyMemory {
   static std::array<Range, 2> changed_by(const SystemCall& call);
   [[nodiscard]] bool is_changed_by(const SystemCall& call) const;
   void note_change(const SystemCall& call);
-  void note_advice(Range range, int advice);
+  void note_wiping(Range range, bool wipes_on_fork);
   void forget(Range range);
-  void remember(Range range, ForkAdvice advice);
+  void remember(Range range, bool wipes_on_fork);
 
   uintptr_t arena_address_ = 0;
   size_t break_bytes_ = 0;

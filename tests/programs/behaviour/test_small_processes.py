@@ -238,13 +238,34 @@ GROWER = """
 @pytest.mark.parametrize("change", [
     "mprotect(early, SIZE, PROT_READ)", "mprotect(early, SIZE, PROT_NONE)", "mprotect(early, 4096, PROT_READ)",
     "mlock(early, SIZE)", "mlock(early, SIZE); munlock(early, SIZE)", "madvise(early, SIZE, MADV_SEQUENTIAL)",
-    "madvise(early, SIZE, MADV_DONTFORK)", "madvise(early, SIZE, MADV_WIPEONFORK)",
-    "madvise(early + 4096, 4096, MADV_DONTFORK)",
-    "madvise(early + 4096, 4096, MADV_DONTFORK); madvise(early, SIZE, MADV_DOFORK)"])
+    "mlock(early + 1, SIZE - 1)", "madvise(early, SIZE, MADV_WIPEONFORK)", "madvise(early + 4096, 4096, MADV_DONTFORK)",
+    *(pytest.param(change, marks=pytest.mark.known_bug("small-processes-heap-stays-local", shows="it is local"))
+      for change in ("madvise(early, SIZE, MADV_DONTFORK)", "mlock(early, SIZE); mprotect(early, SIZE, PROT_NONE)",
+                     "madvise(early + 4096, 4096, MADV_DONTFORK); madvise(early, SIZE, MADV_DOFORK)"))])
 def test_it_keeps_its_protection_lock_and_advice_as_it_grows(cluster, tmp_path, change):
     program = compile_c(tmp_path / "grower", GROWER % change)
     result = cluster.run([program])
-    assert (result.stdout, result.stderr) == (execute([program]).stdout, "")
+    output = result.stdout
+    assert output == execute([program]).stdout
+    assert not result.stderr
+
+
+def test_what_a_child_maps_in_place_of_one_that_it_lacks_stays_shared(cluster, tmp_path):
+    cluster.run([compile_c(tmp_path / "child", """
+        #define _GNU_SOURCE
+        #include <sys/mman.h>
+        #include <sys/wait.h>
+        #include <unistd.h>
+        enum { SIZE = 1 << 16, WRITABLE = PROT_READ | PROT_WRITE };
+        int main(void) {
+          char *early = mmap(0, SIZE, WRITABLE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), saved = 0;
+          int file = memfd_create("data", 0), status = ftruncate(file, 2 * SIZE);
+          madvise(early, SIZE, MADV_DONTFORK);
+          if (fork() != 0) return wait(&status) < 0 || status != 0;
+          mmap(early, SIZE, WRITABLE, MAP_SHARED | MAP_FIXED_NOREPLACE, file, 0);
+          *(char*)mremap(early, SIZE, 2 * SIZE, MREMAP_MAYMOVE) = 7;
+          return read(file, &saved, 1) != 1 || saved != 7;
+        }""")])
 
 
 def test_hundreds_of_tiny_mappings_leave_it_small(cluster):
