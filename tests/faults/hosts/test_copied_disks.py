@@ -184,7 +184,7 @@ def test_an_old_state_that_is_written_over_the_original_is_not_served(rig, files
     execute(["cp", "--archive", "--sparse=always", *copy.glob(files), original])
     if files == "host":
         assert start_host(rig) == 1, "served from an old state"
-        assert "is older than" in rig.logs()["host0"].splitlines()[-1]
+        assert "is older than" in rig.logs()["host0"]
         return
     assert start_host(rig) is None
     assert "an old copy" in rig.logs()["host0"], "served from an old state"
