@@ -14,7 +14,7 @@ Its demand rose by 64, 128 and 256 frames, which is the 1.7 MiB, and fell back t
 **Turns had two more causes.** On an overloaded machine, misses are slow enough for these jobs to take turns.
 
 - What a job had yet to fill of its turn was lent to all the others, and taken back piece by piece. It is now kept for that job while it misses. A first version kept it for a stopped job too, and a newcomer then starved.
-- The job that gets what is left followed every change of the pool. Once it has had to give way, it now grows no more until it moves up in the line.
+- The job that gets what is left followed every change of the pool. Once it has had to give way, it now grows no more until it moves up in the line, or all its need fits. Without that exception, another model saw a job stay 9-19 times slower after a brief reservation. The figures below are from before it.
 
 Frames by which a job's need is overrated now stand empty for its turn.
 

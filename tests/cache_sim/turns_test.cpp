@@ -58,6 +58,8 @@ TEST(Turns, DoNotLetTheNextInLineFollowEveryChangeOfThePool) {
   EXPECT_EQ(left_of(1000, 1s), 400);
   EXPECT_EQ(left_of(900, 2s), 300);
   EXPECT_EQ(left_of(1000, 3s), 300);
+  EXPECT_EQ(left_of(1200, 4s), 600);
+  EXPECT_EQ(left_of(900, 5s), 300);
   EXPECT_EQ(left_of(1000, 61s), 600);
 }
 

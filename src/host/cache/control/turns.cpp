@@ -125,7 +125,8 @@ void rotate(Line& line, Instant now) {
 }
 
 // A curve only guesses at what a job needs, so that grows for as long as the job is slowed. One that has had
-// to give way to those ahead grows no more until it moves up, or it would follow every change of the pool.
+// to give way grows no more until it moves up or all its need fits, or it would follow every change of the
+// pool.
 void deal(const Line& line, uint64_t pool) {
   for (const Tenant* job : line) pool = minus_or_zero(pool, job->least);
   for (size_t place = 0; Tenant * job : line) {
@@ -133,7 +134,8 @@ void deal(const Line& line, uint64_t pool) {
     turn.was_cut &= place != 0 && place == turn.place;
     turn.place = place++;
     if (stall_now(*job) > kSlowed) turn.need = std::max(turn.need, job->usable);
-    const uint64_t wanted = std::min(turn.was_cut ? turn.frames : turn.need, job->limit);
+    uint64_t wanted = std::min(turn.need, job->limit);
+    if (turn.was_cut && job->least + pool < wanted) wanted = turn.frames;
     const uint64_t more = std::min(pool, minus_or_zero(wanted, job->least));
     turn.was_cut |= job->least + more < turn.frames;
     turn.frames = job->least + more;
