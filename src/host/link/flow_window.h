@@ -35,31 +35,47 @@ class FlowWindow {
     used_at_ = now;
   }
 
-  // With the pages in flight before and after it, and how long it and its request waited on the network.
-  void on_reply(size_t before, size_t after, Duration queued, Instant now) {
-    if (queued >= kLongQueue) back_off(queued, now);
+  struct Delay {
+    Duration queued{};      // How long a reply and its request waited on the network.
+    Duration round_trip{};  // Of its donor's heartbeats.
+  };
+
+  // With the pages in flight before and after it.
+  void on_reply(size_t before, size_t after, Delay delay, Instant now) {
+    if (delay.queued < kLongQueue) prompt_at_ = now;
+    const size_t kept = is_from_late_donor(delay, now) ? kEnoughToWork : 0;
+    if (delay.queued >= kLongQueue) back_off(delay.queued, kept, now);
     if (!uses_it(before)) return;
     used_at_ = now;
-    if (now >= grows_from_) earned_ = std::min(earned_ + before - after, most_);
+    earned_ = std::min(earned_ + before - after, now >= grows_from_ ? most_ : std::max(earned_, kept));
   }
 
   // A bad cable loses pages too, so this alone leaves a flow enough to work with.
-  void on_timeout() { earned_ = std::max(earned_ / 2, std::min(earned_, kKeptDespiteLosses)); }
+  void on_timeout() { halve(kEnoughToWork); }
 
  private:
   static constexpr Duration kLongQueue = 8ms;
   static constexpr Duration kKeptFor = 100ms;
-  static constexpr size_t kKeptDespiteLosses = 3 * wire::kMaxPagesPerMessage;
+  static constexpr size_t kEnoughToWork = 3 * wire::kMaxPagesPerMessage;
 
   [[nodiscard]] size_t least() const {
     return std::max<size_t>(wire::kMaxPagesPerMessage / std::max<size_t>(busy_flows_, 1), 1);
   }
   [[nodiscard]] bool uses_it(size_t in_flight) const { return 2 * in_flight >= pages(); }
 
-  void back_off(Duration queued, Instant now) {
+  // Pages for one late donor soon fill the window, so closing it would hold up those for all the others. Nor
+  // would it help: once heartbeats have met the delay, Pulse waits for eight of their round trips.
+  [[nodiscard]] bool is_from_late_donor(Delay delay, Instant now) const {
+    const bool others_are_prompt = now - prompt_at_ < 2 * delay.queued;
+    return delay.queued >= kLongQueue && others_are_prompt && delay.queued < 4 * delay.round_trip;
+  }
+
+  void halve(size_t kept) { earned_ = std::max(earned_ / 2, std::min(earned_, kept)); }
+
+  void back_off(Duration queued, size_t kept, Instant now) {
     grows_from_ = std::max(grows_from_, now + queued);
     if (now - queued < halved_at_) return;  // It left before the window was last halved.
-    earned_ /= 2;
+    halve(kept);
     halved_at_ = now;
   }
 
@@ -70,6 +86,7 @@ class FlowWindow {
   Instant used_at_{};
   Instant grows_from_{};
   Instant halved_at_{};
+  Instant prompt_at_{};  // When a reply last came without a long queue.
 };
 
 }  // namespace farfence::host

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <map>
 
 namespace farfence::host {
 namespace {
@@ -50,7 +51,7 @@ class SharedLink {
       const auto& [flow, pages, queued, answered_at] = under_way.front();
       now_ = answered_at;
       flow.in_flight -= pages;
-      flow.window.on_reply(flow.in_flight + pages, flow.in_flight, queued, now_);
+      flow.window.on_reply(flow.in_flight + pages, flow.in_flight, {.queued = queued}, now_);
       send(flow);
     }
     outcome.used /= to_seconds(now_ - start);
@@ -95,6 +96,49 @@ TEST(FlowWindow, WhatWasEarnedDoesNotOutlastARest) {
   link.run(50ms, kPageAt25Gbit);
   link.rest();
   EXPECT_LT(link.run(1s, kPageAt200Mbit).longest_queue, kPatienceWithHeartbeats);
+}
+
+// One of five busy flows writes single pages, each to two donors. For every third page, one of them is late.
+// Returns the least window once things have settled.
+size_t window_beside(FlowWindow::Delay late, FlowWindow::Delay others) {
+  struct Reply {
+    FlowWindow::Delay delay;
+    size_t stored;
+  };
+  LinkScheduler host(0);
+  host.busy_flows(Direction::out) = 5;
+  FlowWindow window(host, Direction::out);
+  window.set_most(768);
+  std::multimap<Instant, Reply> replies;
+  size_t in_flight = 0;
+  size_t least = SIZE_MAX;
+  const Instant start{1h};
+  for (auto [now, sent] = std::pair(start, 0); now < start + 40 * late.queued;) {
+    window.review(in_flight, now);
+    for (; in_flight < window.pages(); ++in_flight) {
+      const FlowWindow::Delay second = ++sent % 3 == 0 ? late : others;
+      replies.emplace(now + others.queued + 100us, Reply{others, 0});
+      replies.emplace(now + second.queued + 100us, Reply{second, 1});
+    }
+    now = replies.begin()->first;
+    const Reply reply = replies.extract(replies.begin()).mapped();
+    in_flight -= reply.stored;
+    window.on_reply(in_flight + reply.stored, in_flight, reply.delay, now);
+    if (now > start + 20 * late.queued) least = std::min(least, window.pages());
+  }
+  return least;
+}
+
+TEST(FlowWindow, StaysOpenBesideOneLateDonor) {
+  for (const auto delay : {10ms, 30ms, 100ms, 250ms, 500ms})
+    EXPECT_GE(window_beside({delay, delay}, {}), 45) << delay.count() << " ms";
+}
+
+TEST(FlowWindow, ClosesIfAllDonorsAreLateOrHeartbeatsHaveYetToMeetTheDelay) {
+  for (const auto delay : {10ms, 30ms, 100ms, 250ms, 500ms}) {
+    EXPECT_LE(window_beside({delay, delay}, {delay, delay}), 15) << delay.count() << " ms";
+    EXPECT_LE(window_beside({delay, 100us}, {}), 15) << delay.count() << " ms";
+  }
 }
 
 }  // namespace

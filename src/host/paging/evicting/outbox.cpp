@@ -261,7 +261,9 @@ void Outbox::on_reply(const Lane& lane, wire::Reader reader, Instant now) {
       settle(item.tag);
     }
   }
-  window_.on_reply(were_in_flight, in_flight_, std::chrono::round<Duration>(lane.reply_times.queued), now);
+  window_.on_reply(
+      were_in_flight, in_flight_,
+      {std::chrono::round<Duration>(lane.reply_times.queued), context_.fleet.round_trip(header.id)}, now);
 }
 
 }  // namespace farfence::host

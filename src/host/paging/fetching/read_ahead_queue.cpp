@@ -114,8 +114,9 @@ void ReadAheadQueue::on_reply(const Lane& lane, Instant now) {
           number ? flights_.answer(*number, lane.read.items) : std::nullopt) {
     for (const Page page : flight->pages) loads_.abandon(page);  // The donor did not supply these.
   }
-  window_.on_reply(were_in_flight, flights_.pages(), std::chrono::round<Duration>(lane.reply_times.queued),
-                   now);
+  // No allowance for a late donor, since reads can go to another copy.
+  window_.on_reply(were_in_flight, flights_.pages(),
+                   {.queued = std::chrono::round<Duration>(lane.reply_times.queued)}, now);
 }
 
 Instant ReadAheadQueue::overdue_at(const Flight& flight) const {

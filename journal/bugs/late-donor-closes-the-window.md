@@ -1,0 +1,16 @@
+# One late donor closes the window for all
+
+**Found** by a model, before any release had [windows](../own-load.md). One donor of six answered 250 ms late, for a reason that was not the fleet's load. Accesses of five services with 32 threads each waited for 2 to 5 s. Without windows they had waited 0.7 s.
+
+**Cause.** The delay counted as a queue, so each of that donor's replies halved the window, down to three pages for each service. Pages for that donor filled it, and those for prompt donors waited behind them.
+
+**Fix.** A write's late reply leaves the window 45 pages above its least, and lets it grow back to that, if two things hold:
+
+- Another reply has lately been prompt, so the queue is not at the host's link.
+- The delay is under four round trips of that donor's heartbeats. Silence takes eight, so such a queue gets nobody blamed.
+
+Considered and not tried: counting only a queue that all donors share would ignore one that we build at the busiest donor. Subtracting the heartbeats' round trip, with no bound on the window, would let our own queue excuse itself without end.
+
+**Left.** A queue that we build slowly at one donor gets the same allowance, for each process. A delay that heartbeats do not meet, or that all donors share, still closes the window. Read-ahead has no allowance.
+
+**Test.** `StaysOpenBesideOneLateDonor` in `src/host/link/flow_window_test.cpp`, in simulated time, with delays from 10 to 500 ms.
