@@ -1,4 +1,4 @@
-# One late donor closes the window for all
+# One late donor closes the window for all (partly open)
 
 **Found** by a model, before any release had [windows](../own-load.md). One donor of six answered 250 ms late, for a reason that was not the fleet's load. Accesses of five services with 32 threads each waited for 2 to 5 s. Without windows they had waited 0.7 s.
 
@@ -14,3 +14,5 @@ Considered and not tried: counting only a queue that all donors share would igno
 **Left.** A queue that we build slowly at one donor gets the same allowance, for each process. A delay that heartbeats do not meet, or that all donors share, still closes the window. Read-ahead has no allowance.
 
 **Test.** `StaysOpenBesideOneLateDonor` in `src/host/link/flow_window_test.cpp`, in simulated time, with delays from 10 to 500 ms.
+
+**Measured** on an overloaded machine, in three runs at 250 ms. The services made at least 4,000 accesses in 3 s, up from about 600. The longest took 0.3 s in one run. In the other two the host called the donor late, and the longest took 1.6 and 1.8 s. So it did in one run at 450 ms, with 3.8 s. The cause of those waits is not known, and no test shows them.
