@@ -77,8 +77,9 @@ CgroupPlan plan_cgroup(CgroupLook look) {
   const uint64_t outboxes =
       std::min(processes * channel::kOutboxSlots, std::max(minus_or_zero(room, reserved) / 2, quarter));
   // Beyond their quarter, outboxes grow only into memory that is free.
-  const uint64_t within_reach = std::max(minus_or_zero(usable + 2 * quarter + slots, promised),
-                                         std::min(quarter, minus_or_zero(for_paging, reserved)));
+  const uint64_t within_reach =
+      std::min(std::max(minus_or_zero(usable + 2 * quarter + slots, promised), quarter),
+               minus_or_zero(for_paging, reserved));
   const uint64_t loose = std::min(outboxes, within_reach) / processes;
   const uint64_t for_quotas = minus_or_zero(room, outboxes);
 
