@@ -67,6 +67,15 @@ def test_a_donors_answers_come_later_and_later(own_network, make_cluster):
     assert_no_stall([service], 5)
 
 
+@pytest.mark.known_bug("late-donor-closes-the-window", **shows_a_stall)
+def test_many_threads_write_beside_a_donor_that_stays_late(own_network, make_cluster):
+    rig = make_cluster(TunnelledRig, donors=6, domains="abc" * 2, donor_mib=192, donor_mbit=1000, delay_us=20)
+    services = [Actor(rig, f"service{number}", "fill 24", "thread 32; repeat; write-any; sleep 10000", reserve="8M",
+                      limit="8M", wait="sleep") for number in range(5)]
+    rig.shape(fullest(rig), delay_us=225_000)
+    assert_no_stall(services, 8)
+
+
 def test_a_rack_that_has_most_of_the_donors_stays_slow(make_rig):
     rig = make_rig(donors=5, domains="aaabc", cache="128M", link=None, latency=None)
     writers = start_writers(rig, 16) + start_writers(rig, 16)
