@@ -17,6 +17,6 @@ Considered and not tried: counting only a queue that all donors share would igno
 
 **Measured** on an overloaded machine, in three runs at 250 ms. The services made at least 4,000 accesses in 3 s, up from about 600. The longest took 0.3 s in one run. In the other two the host called the donor late, and the longest took 1.6 and 1.8 s. So it did in one run at 450 ms, with 3.8 s. The cause of those waits is not known. The heartbeats' round trip may lag behind the delay.
 
-**Tried, and undone.** Without the second condition, two runs gave 0.2 and 0.4 s. But flows that start together then queued for 76-81 ms in the simulation, which is longer than heartbeats are waited for.
+**Tried, and undone.** Without the second condition, two runs gave 0.2 and 0.4 s. But flows that start together then queued for 76-81 ms in the simulation, which is longer than heartbeats are waited for. On real daemons, healthy donors were called silent in three runs of three.
 
 `test_many_threads_write_beside_a_donor_that_stays_late` in `tests/faults/network/test_stalls_beside_bad_links.py` is expected to fail.

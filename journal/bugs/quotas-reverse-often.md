@@ -20,7 +20,7 @@ Frames by which a job's need is overrated now stand empty for its turn.
 
 | Real daemons, three busy cores, two runs of 130 s each | Worst quota's reversals | All 48 |
 |---|--:|--:|
-| Before | 5, 3 | 66, 56 |
+| Before | 5, 3 | 62, 56 |
 | With the first change | 7, 6 | 30, 33 |
 | With both | 1, 3 | 4, 20 |
 

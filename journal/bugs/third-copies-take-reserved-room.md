@@ -8,7 +8,7 @@
 
 **Fix.** An allocation or fork that its reserved room covers asks for room as a second copy does, once it has been refused at the highest ceiling. It does not while any host repairs.
 
-A fork at first stopped asking once the room was made, and was still refused in one run of three. It now asks until its snapshot ends.
+A fork was at first still refused. We guessed that it lost the room again, and made it ask until its snapshot ends, but 13 of 20 runs failed. A copy moves together with its clone, so it now also asks for one spare place for each donor.
 
 Keeping the room empty would need no wait. But it would leave third copies missing for a reservation that may never be used.
 
