@@ -52,7 +52,8 @@ class Machines(Rig):
         image = self.dir / uuid.uuid4().hex
         image.mkdir()
         for file in self.disk(host).glob(only):
-            shutil.copy(file, image)
+            if file.suffix != ".new":  # A draft, which the daemon may rename before it is copied.
+                shutil.copy(file, image)
         return image
 
     def refusal(self, host):
