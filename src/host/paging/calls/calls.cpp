@@ -354,6 +354,7 @@ Calls::Verdict Calls::await_copies(Call& call, Instant now) {
     call.lost_before = context_.table.lost();
     snapshot_.reset();
     repair_wait_.emplace(context_.replicas, context_.fleet, repair_, charge_.claim(), now);
+    repair_wait_->wait_as_child();
   }
   return context_.table.lost() > call.lost_before ? Refusal::replicas : repair_wait_->step(now);
 }

@@ -35,7 +35,7 @@ bool RepairWait::has_enough(const ExtentMap& map, Extent extent) const {
 bool RepairWait::do_without_thirds(Instant now) {
   if (!needs_thirds_ || room_) return false;
   claim_.resize(map_.count_committed());
-  needs_thirds_ = !claim_.is_covered();
+  needs_thirds_ = !is_child_ && !claim_.is_covered();
   claim_.resize(0);
   if (!needs_thirds_) renew_hope(now);
   return !needs_thirds_;

@@ -29,6 +29,8 @@ class RepairWait {
     return totals.single_copy == 0 && (totals.missing_third == 0 || !needs_thirds_);
   }
   void leave_repair_to_child() { one_will_do_ = true; }
+  // Such a child cannot be refused any more, only killed. So it does without third copies if it must.
+  void wait_as_child() { is_child_ = true; }
   void renew_hope(Instant now) { hopeful_at_ = now; }
   // For the rest of the fork to carry on with, so that its waits have one bound.
   Standstill& standstill() { return standstill_; }
@@ -66,6 +68,7 @@ class RepairWait {
   std::optional<CloneRoom> room_;  // Being made.
   bool needs_thirds_ = map_.wanted() > kLeastCopies;
   bool one_will_do_ = false;
+  bool is_child_ = false;
   bool has_made_room_ = false;
   unsigned refusals_ = 0;
 };
