@@ -45,22 +45,43 @@ Result<> check_backing(const Settings& settings, std::string_view name, uint64_t
   return settings.flag("unbacked") ? Result<>() : of_option(settings, name, check_memory(bytes));
 }
 
+// Who may use a reservation whose user cannot be found. Nobody, if that is to be refused.
+using StandIn = std::function<std::optional<uint32_t>(std::string_view reservation)>;
+
+std::optional<uint32_t> no_stand_in(std::string_view /*reservation*/) { return std::nullopt; }
+
+// Running programs must not wait for a directory service, or for a user who has been deleted.
+std::optional<uint32_t> present_holder(const fs::path& state_dir, std::string_view reservation) {
+  const auto runs = host::recorded_runs(state_dir);
+  if (!runs || runs->empty()) return std::nullopt;
+  for (const host::RecordedRun& run : *runs) {
+    if (run.record && run.record->has_standing && run.record->spec.name.view() == reservation &&
+        run.record->owner != 0)
+      return run.record->owner;
+  }
+  return 0;
+}
+
 // A directory service that has yet to start looks just like a name that is wrong.
-Result<> look_up_users(const Settings& settings, std::span<host::StandingReservation> reservations) {
+Result<> look_up_users(const Settings& settings, std::span<host::StandingReservation> reservations,
+                       const StandIn& stand_in) {
   const auto written = settings.all<WrittenReservation>("reservations");
   for (size_t index = 0; index < written.size(); ++index) {
     const passwd* account = getpwnam(written[index].user.c_str());
+    const std::optional<uint32_t> user = account != nullptr ? account->pw_uid : stand_in(written[index].name);
+    const std::string absence = fmt::format("there is no user '{:.64}'", written[index].user);
+    if (!user) return settings.blame("reservations", absence);
     if (account == nullptr)
-      return settings.blame("reservations", fmt::format("there is no user '{:.64}'", written[index].user));
-    reservations[index].user = account->pw_uid;
+      complain(fmt::format("{}, so the reservation {} is for user {}", absence, written[index].name, *user));
+    reservations[index].user = *user;
   }
   return {};
 }
 
-Result<host::CacheOptions> checked_cache(const Settings& settings) {
+Result<host::CacheOptions> checked_cache(const Settings& settings, const StandIn& stand_in) {
   auto cache = cache_from(settings);
   FARFENCE_TRY(cache);
-  FARFENCE_TRY(look_up_users(settings, cache->standing));
+  FARFENCE_TRY(look_up_users(settings, cache->standing, stand_in));
   FARFENCE_TRY(check_backing(settings, "cache", cache->bytes));
   return cache;
 }
@@ -72,7 +93,9 @@ Result<host::Revision> revise(const std::shared_ptr<LiveChanges>& in_force, cons
   if (!written) return fail("the host could not start again with its settings: {}", written.error());
   LiveChanges revised = *in_force;
   FARFENCE_TRY(revised.add(change, *written));
-  const auto cache = revised.settings().and_then(checked_cache);
+  const auto revised_settings = revised.settings();
+  FARFENCE_TRY(revised_settings);
+  const auto cache = checked_cache(*revised_settings, no_stand_in);
   FARFENCE_TRY(cache);
   return host::Revision{*cache, [=]() mutable { return revised.save().map([&] { *in_force = revised; }); }};
 }
@@ -88,7 +111,10 @@ Result<> prepare_cache(const Settings& settings, host::HostOptions& options) {
   }
   if (!live->empty())
     complain(fmt::format("`farfence set-host` has overridden some settings: see {}", live->path().string()));
-  const auto cache = live->settings().and_then(checked_cache);
+  const auto changed = live->settings();
+  FARFENCE_TRY(changed);
+  const StandIn holder = std::bind_front(present_holder, options.state_dir);
+  const auto cache = checked_cache(*changed, settings.flag("check-config") ? no_stand_in : holder);
   FARFENCE_TRY(cache);
   const auto in_force = std::make_shared<LiveChanges>(*live);
   options.cache = *cache;

@@ -26,11 +26,26 @@ bool may_be_open_for_writing(const fs::path& path) {
   return fcntl(file.get(), F_SETSIG, SIGURG) != 0 || fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0;
 }
 
+// Another way to write the same place. Empty if there is no link on the way to it.
+fs::path with_first_link_followed(const fs::path& path) {
+  fs::path result;
+  bool followed = false;
+  for (const fs::path& part : path) {
+    std::error_code no_link;
+    const fs::path target = followed ? fs::path() : fs::read_symlink(result / part, no_link);
+    followed |= !target.empty();
+    result /= target.empty() ? part : target;
+  }
+  return followed ? result : fs::path();
+}
+
 // A daemon that finds its state gone cannot take any program over.
 Result<> check_cannot_be_renamed(const fs::path& state_dir) {
+  constexpr int kMostLinks = 40;  // The kernel follows no more.
   std::error_code ignored;
-  for (fs::path above : {fs::absolute(state_dir, ignored), fs::weakly_canonical(state_dir, ignored)}) {
-    while (above.has_relative_path()) {
+  fs::path path = fs::absolute(state_dir, ignored);
+  for (int links = 0; links <= kMostLinks && !path.empty(); ++links, path = with_first_link_followed(path)) {
+    for (fs::path above = path; above.has_relative_path();) {
       above = above.parent_path();
       struct stat status{};
       if (lstat(above.c_str(), &status) != 0) continue;

@@ -12,7 +12,7 @@ import time
 import pytest
 
 from local_cluster import execute, farfence, wait_until
-from runs import ask, next_line, restart_host, shell, start_host, tell
+from runs import ask, next_line, reserved_mib, restart_host, shell, start_host, tell
 from users import NOBODY
 
 # Attaches with the arena at that address. Each line then names a descriptor to take its channel's place.
@@ -119,6 +119,32 @@ def test_so_is_a_state_that_users_could_rename(rig, owner, mode):
     for command in [*words, "--check-config"], words:
         assert f"other users can rename what is in {above}" in execute(command, check=False, timeout=20).stderr
     assert os.listdir(above) == []
+
+
+def test_so_is_a_state_that_is_reached_through_a_users_link(rig):
+    rig.kill("host0")
+    for name in "real", "users":
+        (rig.memory / name).mkdir()
+    os.chown(rig.memory / "users", NOBODY["user"], 0)
+    (rig.memory / "users" / "scratch").symlink_to("../real")
+    (rig.memory / "fast").symlink_to("users/scratch")
+    words = rig.command_of("host0", state_dir=rig.memory / "fast" / "state")
+    refusal = execute([*words, "--check-config"], check=False, timeout=20).stderr
+    assert f"other users can rename what is in {rig.memory / 'users'}" in refusal
+
+
+@pytest.mark.at_once
+def test_programs_are_taken_over_though_a_reservations_user_cannot_be_found(make_rig):
+    rig = make_rig(reservations="graph=16M@nobody")
+    service = shell(rig, "graph", nobody=True)
+    rig.cli("set-host", "host0", "--reserve=unused=4M@nobody")
+    rig.wrap("host0", ["unshare", "--mount", "sh", "-ec",
+                       'mount --bind /dev/null /etc/passwd; echo "passwd: files" > "$0"; '
+                       'mount --bind "$0" /etc/nsswitch.conf; exec "$@"', rig.dir / "nsswitch.conf"])
+    restart_host(rig)
+    assert "there is no user 'nobody'" in rig.logs()["host0"]
+    assert reserved_mib(rig, service) == 16
+    assert ask(service, "/bin/echo served") == "served"
 
 
 def test_a_donor_makes_no_such_folder_whatever_its_umask(rig):
