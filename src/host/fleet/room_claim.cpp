@@ -35,13 +35,15 @@ Ceiling RoomClaim::ceiling() {
 bool RoomClaim::widen() {
   if (!covered_ || widened_) return false;
   const std::lock_guard lock(room_.state_.mutex);
-  return widened_ = !room_.is_too_much(room_.table().copies_wanted());
+  // A fleet that has changed since the reservation may lack room for a further loss, and yet hold everything.
+  const FleetTable table = room_.table();
+  return widened_ = !room_.is_too_much(table.copies_wanted()) || !Room(table).shortage();
 }
 
 bool RoomClaim::ask_for_room(Wants& wants, size_t spare_copies) {
   std::optional<Request> request;
   if (const std::lock_guard lock(room_.state_.mutex);
-      covered_ && widened_ && room_.table().thirds != 0 && !room_.state_.some_host_repairs()) {
+      covered_ && widened_ && !room_.state_.some_host_repairs()) {
     Lack lack{wire::Need::second};
     if (const auto roomy = domain_with_most_room(room_.state_.view, wire::kFullCeiling))
       lack.other_domains.insert(*roomy);
@@ -52,6 +54,15 @@ bool RoomClaim::ask_for_room(Wants& wants, size_t spare_copies) {
   stop_asking();
   asked_ = request;
   return asked_.has_value();
+}
+
+bool RoomClaim::has_gained_room() {
+  if (!asked_) return false;
+  const std::lock_guard lock(room_.state_.mutex);
+  FleetTable table = room_.table();
+  table.reserved = {};
+  const uint64_t fit = std::min<uint64_t>(Room(std::move(table)).extents_left(Claim::repair), extents_);
+  return std::exchange(most_that_fitted_, std::max(most_that_fitted_, fit)) < fit;
 }
 
 void RoomClaim::stop_asking() {

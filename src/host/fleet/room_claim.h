@@ -22,9 +22,11 @@ class RoomClaim {
   // After a refusal. Whether the ceiling has risen: a covered claim goes on to the room that is kept for
   // repair, as extents would that had been committed when it was reserved.
   bool widen();
-  // After a refusal that `widen` cannot help. Whether it now asks third copies to make way for its first two.
+  // After a refusal that `widen` cannot help. Whether it now asks other copies to make way for its first two.
   // It does not while pages lack a second copy, since those come first.
   bool ask_for_room(Wants& wants, size_t spare_copies = 0);
+  // While it asks. Whether more of it would fit than at any earlier call.
+  [[nodiscard]] bool has_gained_room();
   void stop_asking();
   [[nodiscard]] wire::Need need() const { return asked_ ? asked_->lack.need : wire::Need::further; }
   // As of the last ceiling.
@@ -52,6 +54,7 @@ class RoomClaim {
   bool covered_ = false;
   bool widened_ = false;
   std::optional<Request> asked_;
+  uint64_t most_that_fitted_ = 0;
 };
 
 }  // namespace farfence::host

@@ -86,6 +86,10 @@ std::optional<Refusal> CloneRoom::step(Instant now) {
   // A copy moves with its clone, so each donor may be left with one place that is of no use.
   if (!patient || (all_accounted_for && !claim_.ask_for_room(fleet_.wants, map_.view().size())))
     return Refusal::capacity;
+  if (claim_.has_gained_room()) {
+    progress_at_ = now;
+    standstill_.end();
+  }
   asked_at_ = all_accounted_for ? now + Commitment::kRestWhileDonorsGrow : now;
   awaited_ = Health::down;
   return std::nullopt;

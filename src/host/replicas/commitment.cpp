@@ -70,6 +70,10 @@ std::optional<Refusal> Commitment::judge(Budget& budget, Instant now) {
       if (do_without_third(is_final)) return std::nullopt;
       if (is_final) return refusal;
       if (is_owed) claim_.ask_for_room(fleet_.wants);
+      if (claim_.has_gained_room()) {
+        patient_since_ = now;
+        standstill_.end();
+      }
     }
     refused_at_ = informed_ && is_owed && !widened ? now + kRestWhileDonorsGrow : now;
     informed_ = widened;
