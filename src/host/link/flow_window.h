@@ -36,8 +36,9 @@ class FlowWindow {
   }
 
   struct Delay {
-    Duration queued{};      // How long a reply and its request waited on the network.
-    Duration round_trip{};  // Of its donor's heartbeats.
+    Duration queued{};           // How long a reply and its request waited on the network.
+    Duration round_trip{};       // Of its donor's heartbeats.
+    Duration last_round_trip{};  // Of the last of them.
   };
 
   // With the pages in flight before and after it.
@@ -55,6 +56,7 @@ class FlowWindow {
 
  private:
   static constexpr Duration kLongQueue = 8ms;
+  static constexpr Duration kLongRoundTrip = 100ms;
   static constexpr Duration kKeptFor = 100ms;
   static constexpr size_t kEnoughToWork = 3 * wire::kMaxPagesPerMessage;
 
@@ -64,10 +66,14 @@ class FlowWindow {
   [[nodiscard]] bool uses_it(size_t in_flight) const { return 2 * in_flight >= pages(); }
 
   // Pages for one late donor soon fill the window, so closing it would hold up those for all the others. Nor
-  // would it help: once heartbeats have met the delay, Pulse waits for eight of their round trips.
+  // would it help: once heartbeats have met the delay, Pulse waits for eight of their round trips. It takes
+  // about ten heartbeats to learn a round trip, which is seconds if they are long. So then one is enough.
   [[nodiscard]] bool is_from_late_donor(Delay delay, Instant now) const {
     const bool others_are_prompt = now - prompt_at_ < 2 * delay.queued;
-    return delay.queued >= kLongQueue && others_are_prompt && delay.queued < 4 * delay.round_trip;
+    const bool heartbeats_met_it =
+        delay.queued < 4 * delay.round_trip ||
+        (delay.last_round_trip >= kLongRoundTrip && delay.queued < 2 * delay.last_round_trip);
+    return delay.queued >= kLongQueue && others_are_prompt && heartbeats_met_it;
   }
 
   void halve(size_t kept) { earned_ = std::max(earned_ / 2, std::min(earned_, kept)); }

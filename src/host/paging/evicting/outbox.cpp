@@ -261,9 +261,10 @@ void Outbox::on_reply(const Lane& lane, wire::Reader reader, Instant now) {
       settle(item.tag);
     }
   }
-  window_.on_reply(
-      were_in_flight, in_flight_,
-      {std::chrono::round<Duration>(lane.reply_times.queued), context_.fleet.round_trip(header.id)}, now);
+  const FlowWindow::Delay delay{.queued = std::chrono::round<Duration>(lane.reply_times.queued),
+                                .round_trip = context_.fleet.round_trip(header.id),
+                                .last_round_trip = context_.fleet.last_round_trip(header.id)};
+  window_.on_reply(were_in_flight, in_flight_, delay, now);
 }
 
 }  // namespace farfence::host
