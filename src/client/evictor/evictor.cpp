@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "base/linux.h"
+#include "client/evictor/ballast.h"
 #include "client/evictor/confinement.h"
 #include "client/evictor/doorbell.h"
 #include "client/evictor/kill_notice.h"
@@ -158,8 +159,11 @@ MaybeFailure Evictor::join_daemon() {
   }
   assistants_.open(*channel_, ready_.doorbell, clone_flags_);
   if (auto failure = try_later_calls()) return failure;
-  sys(SYS_chdir, "/");                                        // Keeps no file system busy.
-  if (!may_have_foreign_filter()) give_up_files_and_ports();  // One might kill for it.
+  sys(SYS_chdir, "/");               // Keeps no file system busy.
+  if (!may_have_foreign_filter()) {  // One might kill for either.
+    give_up_files_and_ports();
+    if (has_descriptors_to_spare()) take_on_ballast();
+  }
   if (auto failure = own_filters != 0 ? confine_this_thread() : std::nullopt) return failure;
 
   // A daemon that has died since it enrolled the process has left it to the next.

@@ -8,7 +8,6 @@
 #include "base/linux.h"
 
 namespace farfence::client {
-namespace {
 
 bool has_descriptors_to_spare() {
   constexpr rlim_t kAmple = 128;
@@ -16,8 +15,6 @@ bool has_descriptors_to_spare() {
   sys(SYS_prlimit64, 0, RLIMIT_NOFILE, nullptr, &files);
   return files.rlim_cur >= kAmple;
 }
-
-}  // namespace
 
 int make_userfaultfd(int device) {
   return static_cast<int>(sys(SYS_ioctl, device, USERFAULTFD_IOC_NEW, O_CLOEXEC | O_NONBLOCK));

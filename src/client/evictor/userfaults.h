@@ -10,6 +10,8 @@ namespace farfence::client {
 using channel::Stripe;
 using channel::StripeSet;
 
+// Under a low RLIMIT_NOFILE the evictor opens only what it must.
+bool has_descriptors_to_spare();
 // A new userfaultfd, or a negative errno.
 int make_userfaultfd(int device);
 

@@ -1,5 +1,6 @@
 """Programs that share a memory cgroup are paged or refused, and the kernel kills none of them."""
 
+import os
 import signal
 import time
 from pathlib import Path
@@ -9,6 +10,7 @@ import pytest
 from actors import ACTOR, Actor, Service
 from cgroups import MemoryCgroup
 from fleets import holds_within
+from local_cluster import wait_until
 from record import await_ok
 from runs import ask, restart_host
 from stores.test_competing_for_memory import inside
@@ -142,6 +144,16 @@ def test_bystanders_of_a_program_that_leaks_local_memory(make_cgroup, rig, step)
         leaker = Actor(rig, "leaker", "fill 64", f"thread 4; repeat; {step}", cgroup=cgroup, limit="16M")
         assert leaker.ask("leak") == f"ended with status {-signal.SIGKILL}"
         assert not holds_within(1.5, lambda: any(each.poll() for each in bystanders)), "a bystander was killed too"
+
+
+@pytest.mark.parametrize(("limits", "has_it"), [([], True), (["--nofile=16"], False), (["--fsize=0"], False)])
+def test_the_ballast_that_makes_that_rare_gives_way_to_low_limits(rig, limits, has_it):
+    program = rig.spawn([*rig.prefix(limit="4M", attach=None), "prlimit", *limits, ACTOR])
+    assert ask(program, "fill 16; read") == "0"
+    tasks = Path(f"/proc/{program.pid}/task")
+    wait_until(lambda: len(list(tasks.iterdir())) == 2, what="the evictor's assistants to end")
+    kib = sum(file.stat().st_blocks // 2 for file in tasks.glob("*/fd/*") if "ballast" in os.readlink(file))
+    assert (kib >= 128) == has_it
 
 
 @pytest.mark.guest("6.12")
