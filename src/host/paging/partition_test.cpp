@@ -90,6 +90,32 @@ TEST_F(PartitionTest, ScatteredDirtyPagesShareAMessageIfTheyHaveTheSameDonors) {
   EXPECT_EQ(pages, kExtents);
 }
 
+TEST_F(PartitionTest, ASlotCountsAsUsedThoughOthersHaveComeBackSinceItWasLent) {
+  ASSERT_TRUE(run_->change({.limit_bytes = kExtentPages / 2 * kPageBytes}, now_));
+  Partition partition(
+      parts_,
+      {{{.pages = {0, kExtentPages}, .dirty = true}, {.pages = {kExtentPages, kExtentPages}, .dirty = true}}},
+      false, now_);
+  member_.frames->end_grace();
+  partition.maintain(lane_, now_);
+  for (channel::OrderedPage& page : channel_.orders[0].pages) {
+    channel_.outbox[page.slot][0] = std::byte{1};
+    page.outcome = channel::Outcome::gone;
+  }
+  channel_.orders[0].done = channel_.orders[0].issued.load();
+  partition.maintain(lane_, now_);
+  uint64_t used = 0;
+  for (const channel::Order& order : channel_.orders) {
+    for (const channel::OrderedPage& page : order.pages) used = std::max<uint64_t>(used, page.slot + 1);
+  }
+  ASSERT_FALSE(writes_.empty());
+  for (const Request& write : std::exchange(writes_, {})) {
+    for (const wire::PageItem& item : write.items) answer_write(partition, item, wire::Status::ok);
+  }
+  partition.maintain(lane_, now_);
+  EXPECT_GE(run_->holding().outboxes, used);
+}
+
 TEST_F(PartitionTest, ACopyMovesIfItsDonorHasNoRoomForAWrite) {
   Partition partition(parts_, {{{.pages = {0, 1}, .dirty = true}}}, false, now_);
   flush(partition, 1);

@@ -436,6 +436,7 @@ bool Eviction::take(Page page, PageState state) {
   if (!context_.table.change(page, state, dirty ? PageState::moving : PageState::dropping)) return false;
   context_.habits.on_departure(page, dirty);
   victims_.push_back({.page = page, .dirty = dirty, .slot = dirty ? outbox_.lend() : 0});
+  outbox_memory_.note_lending(outbox_.free_slots());
   return true;
 }
 

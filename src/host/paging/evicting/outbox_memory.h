@@ -13,10 +13,11 @@ namespace farfence::host {
 // A slot of the outbox that has been used is charged to the process's cgroup, until this frees its memory.
 class OutboxMemory {
  public:
-  // Call it before any slot that was lent comes back. `free` is a stack. Returns how many slots still take
-  // memory.
+  // `free` is a stack, from which a slot has just been lent.
+  void note_lending(std::span<const uint32_t> free) { bare_ = std::min(bare_, free.size()); }
+
+  // Returns how many slots still take memory.
   uint64_t trim(std::span<const uint32_t> free, uint64_t capacity, Surroundings& surroundings) {
-    bare_ = std::min(bare_, free.size());
     // An earlier daemon may have used any slot.
     const uint64_t most = std::exchange(is_known_, true) ? capacity : 0;
     const size_t wanted = std::min(free.size(), minus_or_zero(channel::kOutboxSlots, most));
