@@ -121,6 +121,22 @@ TEST_F(LedgerTest, ReservationThatCannotBeGatheredIsRefusedAndTheOldOneStays) {
   EXPECT_EQ(member.process.account().reserved(), 1000);
 }
 
+TEST_F(LedgerTest, ReservationIsRefusedThoughItsRunKeepsStartingPrograms) {
+  const auto jobs = open(spec("jobs"));
+  Reader& shell = start(jobs, 10);
+  Reader& hog = start(open(spec("sleeper")), kFrames * 7 / 8);
+  run_for(2s);
+  hog.stopped = true;
+  ASSERT_TRUE(jobs->change(spec("jobs", kFrames * 3 / 4), now_));
+  for (const Instant end = now_ + 5s; now_ < end;) {
+    shell.process.account().ask(500);  // Alone, it may have all that the run has gathered.
+    start(jobs, 1000);
+    run_for(100ms);
+    readers_.pop_back();
+  }
+  EXPECT_FALSE(jobs->reservation_in_hand());
+}
+
 TEST_F(LedgerTest, ReservationDisplacesAStoppedNeighbourOnlyIfTheHostHasTheMemory) {
   Reader& hog = start(open(spec("sleeper")), 2 * kFrames);
   run_for(2s);

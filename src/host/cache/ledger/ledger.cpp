@@ -169,14 +169,15 @@ void Ledger::give_back(Member& member, uint64_t frames) {
   const uint64_t repaid = std::min(frames - wanted, member.debt);
   const uint64_t freed = frames - repaid;
   member.debt -= repaid;
+  const int64_t free_before = free_;
+  set_allowance(member, member.allowance - freed);
   // These may go to an earlier reservation, or to make good an overdraft, but they show that frames can
-  // leave.
-  if (wanted > 0 && freed > member.overdraft) {
+  // leave. Those that only return to the run's own escrow do not.
+  if (wanted > 0 && freed > member.overdraft && free_ > free_before) {
     for (RunEntry& run : runs_) run.last_gathered = now_;
   }
   member.overdraft = minus_or_zero(member.overdraft, frames);
   member.gave_back |= frames > 0;
-  set_allowance(member, member.allowance - freed);
   member.notice.held = std::min<uint64_t>(member.notice.held, member.notice.allowance);
   hand_out_free_frames();
 }
