@@ -18,4 +18,4 @@ In a cgroup of 64 MiB, a reservation of 53 is granted, and its service is killed
 
 **Tests.** `test_many_small_heaps_do_not_overfill_a_cgroup` and `test_a_reservation_that_does_not_fit_beside_the_first_local_memory`. The expected failure is `test_many_workers_that_each_rewrite_a_small_heap`, in `tests/faults/cache/test_cgroup_kills.py`.
 
-Another model found that twenty workers of 12 MiB are still killed in a cgroup of 128. A worker gives its place for a small heap back when it becomes paged, but its 9 MiB stay local.
+Another model found that twenty workers of 12 MiB are still killed in a cgroup of 128. A worker gives its place for a small heap back when it becomes paged, but its 9 MiB stay local. `test_many_workers_that_each_outgrow_a_small_heap` shows that, and is expected to fail.

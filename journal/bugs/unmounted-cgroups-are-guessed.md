@@ -17,4 +17,4 @@ Mounting the hierarchy privately was not built: a mount of version 2 from the ma
 
 **Tests,** in `tests/faults/cache/test_cgroup_kills.py`: `test_a_program_in_the_cgroup_of_a_daemon_that_has_none_mounted` and the two after it. The expected failure is `test_a_program_in_a_small_cgroup_that_it_cannot_see_either`.
 
-Another model showed that reading through the program's mounts also fails if the daemon has a cgroup namespace of its own, as in an ordinary container, or if the program's first thread has ended.
+Another model showed that reading through the program's mounts also fails if the daemon has a cgroup namespace of its own, as in an ordinary container, or if the program's first thread has ended. `test_a_program_in_a_small_cgroup_outside_the_daemons_namespace` shows the first, and is expected to fail.

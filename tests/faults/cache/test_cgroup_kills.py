@@ -89,11 +89,26 @@ def test_a_program_in_a_small_cgroup_that_it_cannot_see_either(make_cgroup, make
     assert answer in ("0", REFUSED)
 
 
+@pytest.mark.known_bug("unmounted-cgroups-are-guessed", **shows_a_kill)
+def test_a_program_in_a_small_cgroup_outside_the_daemons_namespace(make_cgroup, make_rig):
+    rig, cgroup = make_rig(cache="192M"), make_cgroup(64)
+    rig.wrap("host0", [*inside(make_cgroup(1024)), "unshare", "--cgroup", *WITHOUT_CGROUPS])
+    restart_host(rig)
+    assert_no_kill(cgroup, Actor(rig, "job", cgroup=cgroup), "fill 200", refusal=REFUSED)
+
+
 @pytest.mark.known_bug("first-local-memory-overfills-a-cgroup", **shows_a_kill)
 def test_many_workers_that_each_rewrite_a_small_heap(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="256M"), make_cgroup(192)
     parent = Actor(rig, "parent", "fill 6", cgroup=cgroup, attach="late")
     assert_no_kill(cgroup, parent, "repeat 40; sleep 100000; child; write", seconds=1)
+
+
+@pytest.mark.known_bug("first-local-memory-overfills-a-cgroup", **shows_a_kill)
+def test_many_workers_that_each_outgrow_a_small_heap(make_cgroup, make_rig):
+    rig, cgroup = make_rig(cache="128M", donor_mib=2048, unbacked=True), make_cgroup(128)
+    parent = Actor(rig, "parent", cgroup=cgroup, attach="late")
+    assert_no_kill(cgroup, parent, "repeat 20; sleep 200000; child; repeat 12; fill 1", seconds=1)
 
 
 def test_a_reservation_that_does_not_fit_beside_the_first_local_memory(make_cgroup, make_rig):
