@@ -11,18 +11,30 @@ from local_cluster import MiB, wait_until
 from tenants import assert_comes_to, assert_keeps
 
 
+def within_rounds(actor, condition):
+    """Fails if it is still false after the rounds that 8 s allow. On busy cores they come later, but no more."""
+    before = actor.do("rounds")
+
+    def holds():
+        rounds = actor.do("rounds") - before
+        assert (outcome := condition()) or rounds < 11_000, f"{actor.name} has {actor.mib():.0f} MiB"
+        return outcome
+
+    return holds
+
+
 def test_a_job_that_writes_as_fast_as_its_link_allows_comes_down_to_a_new_limit(make_rig):
     rig = make_rig(link="400Mbit")
     job = Actor(rig, "job", "fill 80", "thread 8; repeat; write-any")
     rig.cli("set", "job", "--limit", "8M")
-    assert holds_within(20, lambda: job.mib() <= 32), f"it still has {job.mib():.0f} MiB"
+    assert holds_within(20, within_rounds(job, lambda: job.mib() <= 32)), f"it still has {job.mib():.0f} MiB"
 
 
 def test_a_service_that_writes_as_fast_as_its_link_allows_makes_room_for_another(make_rig):
     rig = make_rig(link="400Mbit", cache="32M")
     Service(rig, "writer", "fill 64", "thread 4; repeat; write-any")
     newcomer = Service(rig, "newcomer", "map 12", "thread; write; repeat; read-any; sleep 100")
-    assert_comes_to(newcomer.mib, 10, patience=30)
+    wait_until(within_rounds(newcomer, lambda: newcomer.mib() >= 10), 30, what="the newcomer to get 10 MiB")
     assert "CACHE_HELD" not in problems(rig), "the writer is taken for stopped"
 
 
