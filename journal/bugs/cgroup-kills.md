@@ -9,6 +9,9 @@
 **Tried.** The killer was turned off by hand (`memory.oom_control`, version 1), so that the newcomer would wait for pages to leave. Nobody was killed, but it hung: after 15 s the cgroup was still at its limit,
 and the job still held 88 of its 96 MiB. The likely cause is that the evictor is in the cgroup too, and needs memory there to send a page.
 
-**Still open.** A wider margin only moves the size of the jump. Under version 2, a `memory.high` below `memory.max` should slow the newcomer, but the cgroup is not the daemon's to change, and this was not tried.
+**Still open.** A wider margin only moves the size of the jump.
+
+**Also tried,** once each, under version 2 on Linux 6.12 in an emulated machine. Beside a job of over 90 MiB in a cgroup of 128, a newcomer took 64. The cgroup killed twice. With `memory.high` set by hand to 120 MiB it killed nobody, and the job came down to 49 MiB, but the newcomer took 50 s.
+The likely cause is that the kernel throttles the evictor as well. It was not built, since the cgroup is not the daemon's to change, and version 1 has no such setting.
 
 **Test.** `test_local_memory_that_jumps_in_a_cgroup_kills_nobody`, in `tests/faults/cache/test_fence.py`.

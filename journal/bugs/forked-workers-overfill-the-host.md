@@ -14,4 +14,7 @@
 
 **Still open** (`parent-rewrites-outgrow-the-overdraft`). A parent that rewrites its heap leaves the old pages with its child, until that has written them back. To stop that, a service's writes to its own reservation would have to wait.
 
+**Tried.** A parent's copies were rationed by its `--limit`, as they are in a full cgroup. A reserved service that rewrote 44 MiB then held 44, against 86 to 89. But the rewrite took 60 s, until the child ended, against under 0.2 s.
+Even at the link's pace, writes to reserved memory would wait for seconds. So it was taken out. Without a reservation the same test stayed within its bound in 9 of 9 runs, with no change.
+
 **Tests.** `test_forked_workers_hold_at_most_one_heap_beyond_their_limit` and `test_a_forked_worker_stays_within_the_limit_and_overdraft`, in `tests/faults/cache/test_fence.py`. The expected failure is `test_so_does_a_parent_that_rewrites_its_heap`.

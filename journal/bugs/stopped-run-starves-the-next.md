@@ -12,4 +12,7 @@
 
 **Still open.** If the host or the cgroup has nothing to spare, the next run still starves. Only a thread of the stopped process can remove its pages, so the daemon would have to continue or kill it.
 
+**Tried,** from a test: the stopped job's evictor alone was continued, by `PTRACE_SEIZE` and `PTRACE_CONT`. The program's own threads stayed stopped, and the service went from 0.1 MiB to 14, 19 and 27 of its 32 within 8 s.
+But `strace` could not attach to that thread meanwhile, and a stopped program is often about to be debugged. Each assistant that the evictor started was born stopped, up to six of them. It was not built: the daemon would have to trace those too, and let go for any debugger.
+
 **Tests.** `test_a_run_gets_its_share_beside_a_stopped_one_of_its_own_class`, in `tests/faults/cache/test_fair_shares.py`. The expected failure is `test_a_service_gets_its_share_beside_a_stopped_job_with_no_memory_to_spare`, in `tests/faults/cache/test_reservations_in_cgroups.py`.

@@ -20,13 +20,13 @@ FLUSH = "protect 1; protect 3"  # Sends all changes out.
 class Actor:
     """A run of one program, which has acted out `scripts`. It attaches late, as by default, unless told otherwise."""
 
-    def __init__(self, rig, name, *scripts, cgroup=None, nobody=False, **terms):
+    def __init__(self, rig, name, *scripts, cgroup=None, nobody=False, under=(), **terms):
         self.name = name
         terms = {"name": name, "attach": None, **terms}
         argv = [*as_nobody(rig, **terms), rig.dir / ACTOR.name] if nobody else [*rig.prefix(**terms), ACTOR]
         if nobody and not argv[-1].exists():
             shutil.copy(ACTOR, rig.dir)
-        self.process = rig.spawn(argv, preexec_fn=cgroup and cgroup.enter, **(NOBODY if nobody else {}))
+        self.process = rig.spawn([*under, *argv], preexec_fn=cgroup and cgroup.enter, **(NOBODY if nobody else {}))
         self.pid = self.process.pid
         self.do(*scripts)
 

@@ -1,5 +1,6 @@
 """Programs that share a memory cgroup are paged or refused, and the kernel kills none of them."""
 
+import errno
 import os
 import signal
 import time
@@ -10,7 +11,7 @@ import pytest
 from actors import ACTOR, Actor, Service
 from cgroups import MemoryCgroup
 from fleets import holds_within
-from local_cluster import wait_until
+from local_cluster import BUILD, wait_until
 from record import await_ok
 from runs import ask, restart_host
 from stores.test_competing_for_memory import inside
@@ -20,6 +21,7 @@ __all__ = ["make_cgroup"]
 
 REFUSED = "ended with status 125"
 WITHOUT_CGROUPS = ["unshare", "--mount", "sh", "-c", 'umount --lazy /sys/fs/cgroup && exec "$0" "$@"']
+A_FILTER = [BUILD / "tests/programs/faking", 312, 0, errno.EPERM]  # It forbids kcmp.
 shows_a_kill = {"shows": "the cgroup killed", "depends_on_timing": True}
 
 
@@ -150,13 +152,14 @@ def test_a_helper_that_locks_more_than_the_reservation_leaves(make_cgroup, make_
     assert (answer := service.ask("lock; write")) in (0, "ENOMEM"), f"the helper {answer}"
 
 
-@pytest.mark.parametrize("step", ["read-any", "read"])
+@pytest.mark.parametrize(("step", "under"), [("read-any", []), ("read", []), ("read", A_FILTER)],
+                         ids=["read-any", "read", "under a seccomp filter"])
 @pytest.mark.known_bug("oom-kill-takes-a-bystander", shows="a bystander was killed", depends_on_timing=True)
-def test_bystanders_of_a_program_that_leaks_local_memory(make_cgroup, rig, step):
+def test_bystanders_of_a_program_that_leaks_local_memory(make_cgroup, rig, step, under):
     for _ in range(4):
         cgroup = make_cgroup(160)
         bystanders = [rig.spawn(["sleep", "inf"], preexec_fn=cgroup.enter) for _ in range(5)]
-        leaker = Actor(rig, "leaker", "fill 64", f"thread 4; repeat; {step}", cgroup=cgroup, limit="16M")
+        leaker = Actor(rig, "leaker", "fill 64", f"thread 4; repeat; {step}", cgroup=cgroup, limit="16M", under=under)
         assert leaker.ask("leak") == f"ended with status {-signal.SIGKILL}"
         assert not holds_within(1.5, lambda: any(each.poll() for each in bystanders)), "a bystander was killed too"
 
