@@ -121,6 +121,36 @@ TEST_F(LedgerTest, ReservationThatCannotBeGatheredIsRefusedAndTheOldOneStays) {
   EXPECT_EQ(member.process.account().reserved(), 1000);
 }
 
+TEST_F(LedgerTest, ReservationIsRefusedThoughItsRunKeepsStartingPrograms) {
+  const auto jobs = open(spec("jobs"));
+  Reader& shell = start(jobs, 10);
+  Reader& hog = start(open(spec("sleeper")), kFrames * 7 / 8);
+  run_for(2s);
+  hog.stopped = true;
+  ASSERT_TRUE(jobs->change(spec("jobs", kFrames * 3 / 4), now_));
+  for (const Instant end = now_ + 5s; now_ < end;) {
+    shell.process.account().ask(500);  // Alone, it may have all that the run has gathered.
+    start(jobs, 1000);
+    run_for(100ms);
+    readers_.pop_back();
+  }
+  EXPECT_FALSE(jobs->reservation_in_hand());
+}
+
+TEST_F(LedgerTest, BusyServiceLeavesItsColdPagesToAJob) {
+  restart({.processor_time = [&](int, int) { return now_.time_since_epoch(); }});
+  channel::RunSpec terms = spec("service");
+  terms.run_class = channel::Class::latency;
+  Reader& service = start(open(terms), kFrames * 7 / 8);
+  service.process.account().set_pid(1, /*evictor_tid=*/0);
+  run_for(5s);
+  service.pages /= 50;
+  const Reader& job = start(open(spec("job")), 3 * kFrames);
+  run_for(90s);
+  EXPECT_GT(job.process.held(), kFrames * 0.4);
+  EXPECT_GE(service.process.held(), service.pages);
+}
+
 TEST_F(LedgerTest, ReservationDisplacesAStoppedNeighbourOnlyIfTheHostHasTheMemory) {
   Reader& hog = start(open(spec("sleeper")), 2 * kFrames);
   run_for(2s);

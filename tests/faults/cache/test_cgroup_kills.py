@@ -1,5 +1,7 @@
 """Programs that share a memory cgroup are paged or refused, and the kernel kills none of them."""
 
+import errno
+import os
 import signal
 import time
 from pathlib import Path
@@ -9,6 +11,7 @@ import pytest
 from actors import ACTOR, Actor, Service
 from cgroups import MemoryCgroup
 from fleets import holds_within
+from local_cluster import BUILD, wait_until
 from record import await_ok
 from runs import ask, restart_host
 from stores.test_competing_for_memory import inside
@@ -18,6 +21,7 @@ __all__ = ["make_cgroup"]
 
 REFUSED = "ended with status 125"
 WITHOUT_CGROUPS = ["unshare", "--mount", "sh", "-c", 'umount --lazy /sys/fs/cgroup && exec "$0" "$@"']
+A_FILTER = [BUILD / "tests/programs/faking", 312, 0, errno.EPERM]  # It forbids kcmp.
 shows_a_kill = {"shows": "the cgroup killed", "depends_on_timing": True}
 
 
@@ -87,11 +91,26 @@ def test_a_program_in_a_small_cgroup_that_it_cannot_see_either(make_cgroup, make
     assert answer in ("0", REFUSED)
 
 
+@pytest.mark.known_bug("unmounted-cgroups-are-guessed", **shows_a_kill)
+def test_a_program_in_a_small_cgroup_outside_the_daemons_namespace(make_cgroup, make_rig):
+    rig, cgroup = make_rig(cache="192M"), make_cgroup(64)
+    rig.wrap("host0", [*inside(make_cgroup(1024)), "unshare", "--cgroup", *WITHOUT_CGROUPS])
+    restart_host(rig)
+    assert_no_kill(cgroup, Actor(rig, "job", cgroup=cgroup), "fill 200", refusal=REFUSED)
+
+
 @pytest.mark.known_bug("first-local-memory-overfills-a-cgroup", **shows_a_kill)
 def test_many_workers_that_each_rewrite_a_small_heap(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="256M"), make_cgroup(192)
     parent = Actor(rig, "parent", "fill 6", cgroup=cgroup, attach="late")
     assert_no_kill(cgroup, parent, "repeat 40; sleep 100000; child; write", seconds=1)
+
+
+@pytest.mark.known_bug("first-local-memory-overfills-a-cgroup", **shows_a_kill)
+def test_many_workers_that_each_outgrow_a_small_heap(make_cgroup, make_rig):
+    rig, cgroup = make_rig(cache="128M", donor_mib=2048, unbacked=True), make_cgroup(128)
+    parent = Actor(rig, "parent", cgroup=cgroup, attach="late")
+    assert_no_kill(cgroup, parent, "repeat 20; sleep 200000; child; repeat 12; fill 1", seconds=1)
 
 
 def test_a_reservation_that_does_not_fit_beside_the_first_local_memory(make_cgroup, make_rig):
@@ -133,15 +152,26 @@ def test_a_helper_that_locks_more_than_the_reservation_leaves(make_cgroup, make_
     assert (answer := service.ask("lock; write")) in (0, "ENOMEM"), f"the helper {answer}"
 
 
-@pytest.mark.parametrize("step", ["read-any", "read"])
+@pytest.mark.parametrize(("step", "under"), [("read-any", []), ("read", []), ("read", A_FILTER)],
+                         ids=["read-any", "read", "under a seccomp filter"])
 @pytest.mark.known_bug("oom-kill-takes-a-bystander", shows="a bystander was killed", depends_on_timing=True)
-def test_bystanders_of_a_program_that_leaks_local_memory(make_cgroup, rig, step):
+def test_bystanders_of_a_program_that_leaks_local_memory(make_cgroup, rig, step, under):
     for _ in range(4):
         cgroup = make_cgroup(160)
         bystanders = [rig.spawn(["sleep", "inf"], preexec_fn=cgroup.enter) for _ in range(5)]
-        leaker = Actor(rig, "leaker", "fill 64", f"thread 4; repeat; {step}", cgroup=cgroup, limit="16M")
+        leaker = Actor(rig, "leaker", "fill 64", f"thread 4; repeat; {step}", cgroup=cgroup, limit="16M", under=under)
         assert leaker.ask("leak") == f"ended with status {-signal.SIGKILL}"
         assert not holds_within(1.5, lambda: any(each.poll() for each in bystanders)), "a bystander was killed too"
+
+
+@pytest.mark.parametrize(("limits", "has_it"), [([], True), (["--nofile=16"], False), (["--fsize=0"], False)])
+def test_the_ballast_that_makes_that_rare_gives_way_to_low_limits(rig, limits, has_it):
+    program = rig.spawn([*rig.prefix(limit="4M", attach=None), "prlimit", *limits, ACTOR])
+    assert ask(program, "fill 16; read") == "0"
+    tasks = Path(f"/proc/{program.pid}/task")
+    wait_until(lambda: len(list(tasks.iterdir())) == 2, what="the evictor's assistants to end")
+    kib = sum(file.stat().st_blocks // 2 for file in tasks.glob("*/fd/*") if "ballast" in os.readlink(file))
+    assert (kib >= 128) == has_it
 
 
 @pytest.mark.guest("6.12")
