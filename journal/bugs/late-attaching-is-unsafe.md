@@ -23,3 +23,4 @@
 It does not try `exit`, `getpid` or `gettid`, without which no threaded program runs. Nor does it see a filter that a program of the run installs for what it starts: a trial at each `exec` would kill sandboxed helpers that never grow.
 
 **Test.** `Small.*` and the other tests in `tests/programs/behaviour/test_small_processes.py`, and `test_a_filter_that_would_kill_later_kills_at_the_start` and `test_so_does_one_that_fails_a_call_of_attaching`.
+A filter that a program of the run installs shows in `test_a_child_that_its_parents_filter_will_stop_is_stopped_at_its_start`, which is expected to fail.

@@ -9,7 +9,7 @@ import pytest
 
 import manual
 from local_cluster import BUILD, execute
-from machines import IO_SETUP, IOCTL, KILL, MBIND, PROCESS_MADVISE, after, faking
+from machines import IO_SETUP, IOCTL, KCMP, KILL, MBIND, PROCESS_MADVISE, after, faking
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
@@ -93,3 +93,18 @@ def test_so_does_one_that_fails_a_call_of_attaching(cluster, error):
         result = execute(["prlimit", "--core=0", *faking(call, error=error), *cluster.prefix(), "true"], check=False)
         assert result.returncode != 0, f"it was let start without call {call}"
         assert error == KILL or "is forbidden" in result.stderr
+
+
+GROWER = 'print("started", flush=True); heap = bytes(range(256)) * (1 << 17); print("grew")'
+
+
+@pytest.mark.known_bug("late-attaching-is-unsafe", shows="it was stopped in mid-work")
+@pytest.mark.parametrize("call", [SECCOMP, PIDFD_OPEN], ids=["seccomp", "pidfd_open"])
+def test_a_child_that_its_parents_filter_will_stop_is_stopped_at_its_start(cluster, call):
+    def run_below(its_filter):
+        return execute([*cluster.prefix(attach="late"), *its_filter, sys.executable, "-IS", "-c", GROWER], check=False)
+
+    assert run_below(faking(KCMP, error=errno.EPERM)).stdout == "started\ngrew\n"
+    result = run_below(faking(call, error=errno.EPERM))
+    assert result.stdout != "started\n", f"it was stopped in mid-work: {result.stderr}"
+    assert result.stdout == "started\ngrew\n" or (result.returncode, "farfence" in result.stderr) == (126, True)
