@@ -15,6 +15,8 @@ constexpr uint64_t kPeriodTicks = 50'000 * kTicksPerMicrosecond;
 constexpr timespec kPeriod{.tv_sec = 0, .tv_nsec = 50'000'000};
 constexpr uint32_t kStarting = ~0U;
 
+constinit Word evictors_id = 0;
+
 // Not libc's clone, which sets errno. The new thread has this one's registers.
 template <typename Self>
 long start_thread(int flags, std::byte* stack_end, Word& thread_id, void (*work)(Self*, uint32_t), Self* self,
@@ -37,6 +39,7 @@ long start_thread(int flags, std::byte* stack_end, Word& thread_id, void (*work)
 
 // A child of fork inherits this object, and none of the threads.
 void Assistants::open(channel::Channel& channel, int doorbell, int clone_flags) {
+  evictors_id = sys(SYS_gettid);
   channel_ = &channel;
   doorbell_ = doorbell;
   clone_flags_ = clone_flags;
@@ -67,6 +70,18 @@ bool Assistants::carry_out_order() {
 
 void Assistants::stop_starting() {
   stopped_ = true;
+  await_start();
+}
+
+bool Assistants::is_one_or_the_evictor(uint64_t thread_id) const {
+  const auto includes = [&](uint64_t id) {
+    return std::ranges::any_of(thread_ids_, [&](uint32_t assistant) { return assistant == id; });
+  };
+  if (includes(kStarting)) await_start();
+  return thread_id != 0 && (thread_id == evictors_id || includes(thread_id));
+}
+
+void Assistants::await_start() const {
   while (const uint32_t starting = starting_) sleep_while(starting_, starting);
 }
 

@@ -40,6 +40,8 @@ class Assistants {
 
   // For any thread, before it puts a filter on all. Returns once none is starting, and no other ever does.
   void stop_starting();
+  // For any thread too.
+  [[nodiscard]] bool is_one_or_the_evictor(uint64_t thread_id) const;
 
   // Zero stands for none.
   [[nodiscard]] std::span<const Word> thread_ids() const { return thread_ids_; }
@@ -49,6 +51,7 @@ class Assistants {
 
   [[nodiscard]] std::optional<uint64_t> status_number(const char* label) const;
   void start_one();
+  void await_start() const;
 
   // These run on any of the threads. The evictor's number is zero.
   [[nodiscard]] std::optional<uint32_t> oldest_waiting() const;

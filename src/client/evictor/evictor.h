@@ -71,6 +71,9 @@ class Evictor {
   // Before the program puts a seccomp filter on all its threads. Any thread may call it at any time.
   void expect_filter() { assistants_.stop_starting(); }
 
+  // Whether that is the thread, or one of its assistants. Any thread may ask.
+  [[nodiscard]] bool has_thread(uint64_t id) const { return assistants_.is_one_or_the_evictor(id); }
+
   // Makes the thread look at the mailbox.
   void ring();
   // Makes the missing ones, and offers them to the daemon.

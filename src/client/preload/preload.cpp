@@ -19,6 +19,7 @@
 #include "client/preload/identity_calls.h"
 #include "client/preload/nudges.h"
 #include "client/preload/placement.h"
+#include "client/preload/roll_calls.h"
 #include "client/preload/run_tie.h"
 #include "client/preload/sandbox.h"
 #include "client/preload/served_calls.h"
@@ -42,6 +43,8 @@ constinit ProgramBreak program_break;
 constinit ZeroedPurges zeroed_purges;
 constinit std::add_pointer_t<int(size_t)> libcs_malloc_trim = nullptr;
 constinit std::add_pointer_t<int()> libcs_fork = nullptr;
+constinit std::add_pointer_t<int(pid_t, pid_t, int)> libcs_tgkill = nullptr;
+constinit std::add_pointer_t<long(int, void*, size_t)> libcs_getdents64 = nullptr;
 constinit std::add_pointer_t<int(pthread_t*, const pthread_attr_t*, void* (*)(void*), void*)>
     libcs_pthread_create = nullptr;
 
@@ -238,15 +241,18 @@ MaybeFailure attach_when_asked(const Invitation& programs) {
 
 // ---- In place of libc's functions.
 
+long as_from_libc(long result) {
+  if (result >= 0 || result < -4095) return result;
+  errno = static_cast<int>(-result);
+  return -1;
+}
+
 // Variable arguments lie just where these do.
 long own_syscall(long number, uint64_t first, uint64_t second, uint64_t third, uint64_t fourth,
                  uint64_t fifth, uint64_t sixth) {
   SystemCall call{.number = number, .arguments = {first, second, third, fourth, fifth, sixth}};
   const std::optional<long> served = handle_preloaded_call(call);
-  const long result = served ? *served : raw_system_call(number, call.arguments);
-  if (result >= 0 || result < -4095) return result;
-  errno = static_cast<int>(-result);
-  return -1;
+  return as_from_libc(served ? *served : raw_system_call(number, call.arguments));
 }
 
 int own_msync(uintptr_t address, size_t bytes, int flags) {
@@ -258,6 +264,17 @@ int own_msync(uintptr_t address, size_t bytes, int flags) {
 int own_malloc_trim(size_t pad) { return libcs_malloc_trim(heap_is_far ? std::max(pad, kTopPadBytes) : pad); }
 
 int own_fork() { return fork_through_libc(*own_attachment, libcs_fork); }
+
+int own_tgkill(pid_t process, pid_t thread, int signal) {
+  if (is_roll_call_of_own_thread(thread, signal)) return static_cast<int>(as_from_libc(-ESRCH));
+  return libcs_tgkill(process, thread, signal);
+}
+
+long own_getdents64(int directory, void* entries, size_t bytes) {
+  const std::optional<long> listed =
+      list_after_roll_call(directory, entries, std::min<size_t>(bytes, INT_MAX));
+  return listed ? as_from_libc(*listed) : libcs_getdents64(directory, entries, bytes);
+}
 
 // By the time of its system call libc has blocked every signal, so none could end a wait for the daemon.
 int own_pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*work)(void*),
@@ -272,6 +289,8 @@ MaybeFailure replace_functions(bool& missed_any) {
                                   {"msync", own_msync},
                                   {"malloc_trim", own_malloc_trim, &libcs_malloc_trim},
                                   {"pthread_create", own_pthread_create, &libcs_pthread_create},
+                                  {"tgkill", own_tgkill, &libcs_tgkill},
+                                  {"getdents64", own_getdents64, &libcs_getdents64},
                                   {"fork", own_fork, &libcs_fork}});
   if (auto failure = replace_in_libc(replacements, missed_any)) return failure;
   return replace_identity_functions(attach_if_needed_for, missed_any);

@@ -16,6 +16,7 @@
 #include "client/preload/identity_calls.h"
 #include "client/preload/nudges.h"
 #include "client/preload/robust_mutexes.h"
+#include "client/preload/roll_calls.h"
 #include "client/preload/thread_exit.h"
 #include "client/traps/futexes.h"
 #include "client/traps/rings.h"
@@ -209,6 +210,11 @@ std::optional<long> handle_call_on_memory(Attachment& attachment, const SystemCa
   }
 }
 
+std::optional<long> handle_signal_to_thread(uint64_t thread, uint64_t signal) {
+  if (!is_roll_call_of_own_thread(static_cast<int>(thread), static_cast<int>(signal))) return std::nullopt;
+  return -ESRCH;
+}
+
 // The first thread stands for the process.
 void have_evictor_follow_landlock() {
   Attachment* const attachment = current_attachment();
@@ -270,6 +276,14 @@ std::optional<long> handle_system_call(Attachment& attachment, SystemCall& call)
       return handle_sigaction(attachment, call);
     case SYS_rt_sigprocmask:
       return handle_sigprocmask(call);
+    case SYS_tkill:
+      return handle_signal_to_thread(arguments[0], arguments[1]);
+    case SYS_tgkill:
+    case SYS_rt_tgsigqueueinfo:
+      return handle_signal_to_thread(arguments[1], arguments[2]);
+    case SYS_getdents64:
+      return list_after_roll_call(static_cast<int>(arguments[0]), reinterpret_cast<void*>(arguments[1]),
+                                  arguments[2]);
     default:
       return attached ? handle_call_on_memory(attachment, call) : std::nullopt;
   }

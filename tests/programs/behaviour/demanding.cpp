@@ -1,5 +1,7 @@
 // Correct programs that ask more of a pager than most. The argument names one. It exits with 0 if all is as
 // in Linux, and otherwise says what is not.
+#include <dirent.h>
+#include <fcntl.h>
 #include <linux/futex.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -13,6 +15,7 @@
 #include <functional>
 #include <latch>
 #include <map>
+#include <set>
 #include <thread>
 
 #include "base/dice.h"
@@ -274,13 +277,53 @@ void allocate_under_own_filter() {
   std::thread([] {}).join();
 }
 
-void signal_every_thread() {
+void signal_every_thread(bool (*send)(int thread)) {
   static std::atomic<int> answers = 0;
   signal(SIGRTMIN, [](int) { ++answers; });
   int asked = 0;
   for (const auto& task : std::filesystem::directory_iterator("/proc/self/task"))
-    asked += tgkill(getpid(), std::stoi(task.path().filename()), SIGRTMIN) == 0 ? 1 : 0;
+    asked += send(std::stoi(task.path().filename())) ? 1 : 0;
   conclude(comes_true([&] { return answers == asked; }, 2s), "a thread does not answer");
+}
+
+bool send_by_libc(int thread) { return tgkill(getpid(), thread, SIGRTMIN) == 0; }
+bool send_inline(int thread) { return inline_call(SYS_tgkill, getpid(), thread, SIGRTMIN) == 0; }
+
+// One entry at a time, so that some calls have none but farfence's to give.
+std::set<int> numbers_in(const std::filesystem::path& folder) {
+  const farfence::Fd list(static_cast<int>(must(open(folder.c_str(), O_DIRECTORY))));
+  std::set<int> numbers;
+  for (dirent64 entry{}; must(syscall(SYS_getdents64, list.get(), &entry, 32)) != 0;) {
+    if (entry.d_name[0] != '.') numbers.insert(std::stoi(entry.d_name));
+  }
+  return numbers;
+}
+
+// As libpsx does, it heeds no error, and waits until each thread has answered or left the list.
+void call_roll_until_all_answer() {
+  constexpr size_t kThreads = 4;
+  static std::atomic<size_t> answers = 0;
+  signal(SIGRTMIN, [](int) { ++answers; });
+  const Bytes ballast = map(32 * kMiB);
+  start_threads(kThreads - 1, [&](size_t index) {
+    for (size_t page = index;; page += 1237) ballast[page * kPage % ballast.size()] = {};
+  });
+  std::string namesakes = std::filesystem::temp_directory_path() / "threads-XXXXXX";
+  if (mkdtemp(namesakes.data()) == nullptr) conclude(false, "cannot make a folder");
+  const std::set<int> at_first = numbers_in("/proc/self/task");
+  for (const int thread : at_first)
+    std::filesystem::create_directory(namesakes + "/" + std::to_string(thread));
+
+  const auto all_have_answered = [] {
+    const auto by_libc = std::ranges::distance(std::filesystem::directory_iterator("/proc/self/task"));
+    return answers == kThreads && numbers_in("/proc/self/task").size() == kThreads && by_libc == kThreads;
+  };
+  for (const int thread : at_first) syscall(SYS_tkill, thread, SIGRTMIN);
+  const bool is_complete = comes_true(all_have_answered, 10s);
+  const std::set<int> folders = numbers_in(namesakes);
+  std::filesystem::remove_all(namesakes);
+  if (folders != at_first) conclude(false, "another folder lacks an entry");
+  conclude(is_complete, "a thread does not answer");
 }
 
 void die_with_own_robust_list() {
@@ -315,7 +358,9 @@ int main(int /*argc*/, char** argv) {
       {"children", count_children},
       {"inline", map_inline},
       {"filter", allocate_under_own_filter},
-      {"signal", signal_every_thread},
+      {"signal", [] { signal_every_thread(send_by_libc); }},
+      {"raw-signal", [] { signal_every_thread(send_inline); }},
+      {"roll-call", call_roll_until_all_answer},
       {"robust", die_with_own_robust_list},
       {"namespace", fork_into_new_namespace},
       {"unforked", fail_to_fork},

@@ -25,7 +25,9 @@ known_bug = pytest.mark.known_bug
     ("copy", "256K"),
     pytest.param("inline", "16M", marks=known_bug("inline-mmap-silently-local", shows="is not far")),
     ("filter", "16M"),
-    pytest.param("signal", "16M", marks=known_bug("signal-to-every-thread-hangs", shows="does not answer")),
+    ("signal", "16M"),
+    ("roll-call", "16M"),
+    pytest.param("raw-signal", "16M", marks=known_bug("signal-to-every-thread-hangs", shows="does not answer")),
     pytest.param("robust", "1M", marks=known_bug("own-robust-list", shows="its dead owner")),
 ])
 def test_it_runs_as_in_linux(cluster, program, limit):
