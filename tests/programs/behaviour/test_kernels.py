@@ -128,6 +128,23 @@ def waits_for_locks(pid):
             if "lru_cache_disable" in stack or "lru_add_drain_all" in stack}
 
 
+def start_starved_jobs(cluster):
+    """Two are starved by their policy, and two by their cgroup. Also returns a writer, and what takes their core."""
+    group = Path("/sys/fs/cgroup/idle")
+    group.mkdir(exist_ok=True)
+    (group.parent / "cgroup.subtree_control").write_text("+cpu")
+    (group / "cpu.idle").write_text("1")
+    Path("/proc/sys/kernel/sched_autogroup_enabled").write_text("0")
+    rewriter = [*cluster.prefix(limit="2M"), "dd", "if=/dev/zero", "of=/dev/null", "bs=12M"]
+    humblers = [["chrt", "--idle", "0"], ["sh", "-c", f'echo $$ > {group}/cgroup.procs; exec "$@"', "sh"]] * 2
+    jobs = [cluster.spawn(["taskset", "-c", "2", *humbler, *rewriter]) for humbler in humblers]
+    writer = cluster.spawn(["taskset", "-c", "0,1", *rewriter])
+    for program in [*jobs, writer]:
+        wait_until(lambda: waits_for_locks(program.pid), timeout=120, what="changed pages to be tested")
+    crowd = cluster.spawn(["taskset", "-c", "2", "sh", "-c", "while :; do :; done & " * 16 + "wait"])
+    return jobs, writer, crowd
+
+
 @pytest.mark.parametrize("kernel", [
     pytest.param("6.12", marks=pytest.mark.guest("6.12")),
     pytest.param("6.18", marks=[
@@ -136,19 +153,8 @@ def waits_for_locks(pid):
                               depends_on_timing=True)]),
 ])
 def test_pages_leave_beside_jobs_that_get_no_core(small_cluster, kernel):
-    """Two jobs are starved by their policy, and two by their cgroup. Each round catches them at another point."""
-    group = Path("/sys/fs/cgroup/idle")
-    group.mkdir(exist_ok=True)
-    (group.parent / "cgroup.subtree_control").write_text("+cpu")
-    (group / "cpu.idle").write_text("1")
-    Path("/proc/sys/kernel/sched_autogroup_enabled").write_text("0")
-    rewriter = [*small_cluster.prefix(limit="2M"), "dd", "if=/dev/zero", "of=/dev/null", "bs=12M"]
-    humblers = [["chrt", "--idle", "0"], ["sh", "-c", f'echo $$ > {group}/cgroup.procs; exec "$@"', "sh"]] * 2
-    jobs = [small_cluster.spawn(["taskset", "-c", "2", *humbler, *rewriter]) for humbler in humblers]
-    writer = small_cluster.spawn(["taskset", "-c", "0,1", *rewriter])
-    for program in [*jobs, writer]:
-        wait_until(lambda: waits_for_locks(program.pid), timeout=120, what="changed pages to be tested")
-    crowd = small_cluster.spawn(["taskset", "-c", "2", "sh", "-c", "while :; do :; done & " * 16 + "wait"])
+    """Each round catches them at another point."""
+    jobs, writer, crowd = start_starved_jobs(small_cluster)
     for _ in range(8):
         os.killpg(crowd.pid, signal.SIGCONT)
         time.sleep(0.5)
@@ -161,6 +167,33 @@ def test_pages_leave_beside_jobs_that_get_no_core(small_cluster, kernel):
     for job in jobs:
         evictor = int(evictors_of(job.pid)[0].name)
         wait_until(lambda: os.sched_getscheduler(evictor) == os.sched_getscheduler(job.pid), what="the loan to end")
+
+
+def preempted_in_mbind(jobs):
+    """Such threads of theirs, past the locks, each with a figure that changes whenever it runs."""
+    found = set()
+    for job in jobs:
+        runs = of_each_thread(job.pid, "schedstat")
+        found |= {(thread, runs.get(thread)) for thread, stack in of_each_thread(job.pid, "stack").items()
+                  if "preempt_schedule" in stack and "do_mbind" in stack and "lru_" not in stack}
+    return found
+
+
+@pytest.mark.guest("6.18")
+def test_no_starved_evictor_holds_up_the_grace_period_that_a_writer_waits_for(small_cluster):
+    jobs, writer, crowd = start_starved_jobs(small_cluster)
+    execute(["taskset", "--all-tasks", "--pid", "--cpu-list", "0,1", small_cluster.pid("host0")])
+    os.setpriority(os.PRIO_PGRP, crowd.pid, -10)
+    for _ in range(12):
+        os.killpg(crowd.pid, signal.SIGCONT)
+        time.sleep(0.5)
+        waits, stuck = waits_for_locks(writer.pid), preempted_in_mbind(jobs)
+        try:
+            wait_until(lambda: not (waits & waits_for_locks(writer.pid) and stuck & preempted_in_mbind(jobs)),
+                       timeout=5, what="the jobs' evictors to get a core")
+        finally:
+            os.killpg(crowd.pid, signal.SIGSTOP)
+        time.sleep(0.2)
 
 
 def test_a_new_daemon_takes_back_the_priority_that_the_last_one_lent(small_cluster):

@@ -33,13 +33,34 @@ bool set_policy(int tid, int policy, int priority = 0) {
   return sched_setscheduler(tid, policy, &parameters) == 0;
 }
 
-// One that waits for the locks counts too, since they are handed to it in turn.
-bool awaits_core_in_locks(int tid) {
-  const std::filesystem::path task = "/proc/" + std::to_string(tid);
-  if (word_in(task / "status", "State:") != "R") return false;
-  const std::string stack = text_in(task / "stack");
-  return absl::StrContains(stack, "lru_cache_disable") || absl::StrContains(stack, "lru_add_drain_all");
-}
+class Whereabouts {
+ public:
+  explicit Whereabouts(int tid) {
+    const std::filesystem::path task = "/proc/" + std::to_string(tid);
+    const auto state = word_in(task / "status", "State:");
+    awaits_core_ = state == "R";
+    if (awaits_core_ || state == "D") stack_ = text_in(task / "stack");
+  }
+
+  // One that waits for the locks counts too, since they are handed to it in turn.
+  [[nodiscard]] bool awaits_core_in_locks() const {
+    return awaits_core_ && (is_in("lru_cache_disable") || is_in("lru_add_drain_all"));
+  }
+
+  [[nodiscard]] bool awaits_grace_period() const { return !awaits_core_ && is_in("synchronize_rcu"); }
+
+  // No stack shows whether a thread reads under RCU. But it does not at these three usual stops.
+  [[nodiscard]] bool may_delay_grace_period() const {
+    return awaits_core_ && !stack_.empty() && !is_in("exit_to_user_mode") && !is_in("futex_wait") &&
+           !is_in("sched_yield");
+  }
+
+ private:
+  [[nodiscard]] bool is_in(const char* function) const { return absl::StrContains(stack_, function); }
+
+  bool awaits_core_ = false;
+  std::string stack_;
+};
 
 // The kernel kills a process whose thread passes that limit.
 bool has_unlimited_real_time(int tid) {
@@ -79,13 +100,18 @@ std::vector<int> LockHolders::Watched::evicting_threads() const {
 
 Instant LockHolders::tick(Instant now) {
   const bool is_busy = read_orders(now);
+  const bool is_grace_period_late = std::exchange(is_grace_period_awaited_, false);
   for (const auto& [evictor, watched] : by_evictor_) {
     if (watched.is_newly_taken_over) {
       for (const int tid : watched.evicting_threads()) end_loan(watched.pid, tid);
     }
     if (watched.awaited_order == 0 || now - watched.awaited_since < kLateAfter) continue;
     for (const int tid : watched.evicting_threads()) {
-      if (!awaits_core_in_locks(tid) || !has_unlimited_real_time(tid)) continue;
+      const Whereabouts thread(tid);
+      is_grace_period_awaited_ |= thread.awaits_grace_period();
+      const bool holds_others_up =
+          thread.awaits_core_in_locks() || (is_grace_period_late && thread.may_delay_grace_period());
+      if (!holds_others_up || !has_unlimited_real_time(tid)) continue;
       lend_priority(tid);
       alert_until_ = now + kAlertLasts;
     }

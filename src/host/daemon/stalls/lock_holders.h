@@ -1,6 +1,7 @@
 // An evictor's test for held pages sleeps with locks that every other evictor on the machine needs. If its
-// priority or its cgroup then keeps it from a core, they all wait. The kernel passes no priority on through
-// those locks, so the daemon does. See journal/lent-priority.md.
+// priority or its cgroup then keeps it from a core, they all wait. So they do for one that is preempted while
+// it reads under RCU, since the test waits for a grace period. The kernel passes no priority on in either
+// case, so the daemon does. See journal/lent-priority.md.
 #pragma once
 
 #include <map>
@@ -37,6 +38,7 @@ class LockHolders {
   Processes& processes_;
   std::map<uint64_t, Watched> by_evictor_;
   Instant alert_until_{};
+  bool is_grace_period_awaited_ = false;  // By an evictor whose order is late.
 };
 
 }  // namespace farfence::host
