@@ -55,6 +55,16 @@ bool stays_held(Evictor& evictor, uintptr_t address, size_t bytes) {
   return true;
 }
 
+class Edit {
+ public:
+  explicit Edit(Word& edges) : edges_(edges) { ++edges_; }
+  ~Edit() { ++edges_; }
+  Edit(const Edit&) = delete;
+
+ private:
+  Word& edges_;
+};
+
 // What a mapping keeps when it grows.
 struct Traits {
   int protection = kReadWrite;
@@ -76,6 +86,20 @@ bool is_one_mapping(uintptr_t address, size_t bytes) {
   if (result >= 0) sys(SYS_munmap, address + bytes, kPageBytes);
   return result != -EFAULT;
 }
+
+// A raw call may have put a file or shared memory in an early mapping's place. The kernel wipes neither. This
+// too is for the evictor to run.
+struct PrivacyTest {
+  void operator()() {
+    is_private = sys(SYS_madvise, address, bytes, MADV_WIPEONFORK) != -EINVAL;
+    if (is_private && !wipes_on_fork) sys(SYS_madvise, address, bytes, MADV_KEEPONFORK);
+  }
+
+  uintptr_t address;
+  size_t bytes;
+  bool wipes_on_fork;
+  bool is_private = false;
+};
 
 // Its first bytes are writable, to be filled.
 long map_far_like(MemoryCalls& calls, size_t bytes, size_t first_bytes, const Traits& traits) {
@@ -111,6 +135,7 @@ long grow_into_far_memory(Attachment& attachment, uintptr_t address, size_t byte
     std::memcpy(reinterpret_cast<void*>(grown), reinterpret_cast<void*>(aside), bytes);
   } else {
     must(move(aside, grown));  // Another thread has just begun a read.
+    if (traits.is_locked) calls.mlock(grown, bytes, MLOCK_ONFAULT);
   }
   if (taken >= 0 && traits.protection != kReadWrite)
     must(calls.mprotect(grown, new_bytes, traits.protection));
@@ -192,6 +217,10 @@ std::optional<long> EarlyMemory::follow(Attachment& attachment, const SystemCall
   if (attachment.is_own_process()) attachment.host.mutex.stay_killable();
   if (!is_one_mapping(address, in_whole_pages(bytes))) return -EFAULT;
   Traits traits{.wipes_on_fork = mapping_at(address)->wipes_on_fork};
+  if (!attachment.host.evictor.have_done(PrivacyTest{address, bytes, traits.wipes_on_fork}).is_private) {
+    note_change(call);
+    return std::nullopt;
+  }
   if (any_is_protected_or_locked_) {
     traits.protection = protection_at(address);
     traits.is_locked = is_locked_at(address);
@@ -201,7 +230,9 @@ std::optional<long> EarlyMemory::follow(Attachment& attachment, const SystemCall
     }
     sys(SYS_mprotect, address, bytes, traits.protection | PROT_READ);
   }
+  if (traits.is_locked) sys(SYS_munlock, address, bytes);  // Or RLIMIT_MEMLOCK would count both mappings.
   const long grown = grow_into_far_memory(attachment, address, in_whole_pages(bytes), new_bytes, traits);
+  if (grown < 0 && traits.is_locked) sys(SYS_mlock2, address, bytes, MLOCK_ONFAULT);
   if (grown < 0 && traits.protection == PROT_NONE) sys(SYS_mprotect, address, bytes, PROT_NONE);
   if (grown >= 0) forget({address, bytes});
   return grown;
@@ -252,9 +283,11 @@ std::array<EarlyMemory::Range, 2> EarlyMemory::changed_by(const SystemCall& call
 }
 
 bool EarlyMemory::is_changed_by(const SystemCall& call) const {
+  const uint32_t edges = edit_edges_;
   return std::ranges::any_of(changed_by(call), [&](Range range) {
+    const auto overlaps = [&](const Mapping& mapping) { return mapping.overlaps(range); };
     return range.bytes != 0 &&
-           std::ranges::any_of(mappings(), [&](const Mapping& mapping) { return mapping.overlaps(range); });
+           (edges % 2 != 0 || std::ranges::any_of(mappings(), overlaps) || edit_edges_ != edges);
   });
 }
 
@@ -280,13 +313,19 @@ void EarlyMemory::note_wiping(Range range, bool wipes_on_fork) {
     const uintptr_t first = std::max<uintptr_t>(range.address, mapping.address);
     const uintptr_t end = std::min(range.address + range.bytes, mapping.address + mapping.bytes);
     if (first >= end) continue;
-    forget({first, end - first});
+    const Edit edit(edit_edges_);
+    cut_out({first, end - first});
     remember({first, end - first}, wipes_on_fork);
   }
 }
 
-// What lies on either side is still known.
 void EarlyMemory::forget(Range range) {
+  const Edit edit(edit_edges_);
+  cut_out(range);
+}
+
+// What lies on either side is still known.
+void EarlyMemory::cut_out(Range range) {
   const uintptr_t first = page_start(range.address);
   const uintptr_t after = in_whole_pages(range.address + range.bytes);
   for (Mapping& mapping : std::span(mappings_).first(ever_used_)) {

@@ -60,10 +60,12 @@ class EarlyMemory {
   long move_break(uintptr_t address);
   long map(const Arguments& arguments);
   static std::array<Range, 2> changed_by(const SystemCall& call);
+  // It takes no lock, and so says yes if another thread edits the entries meanwhile.
   [[nodiscard]] bool is_changed_by(const SystemCall& call) const;
   void note_change(const SystemCall& call);
   void note_wiping(Range range, bool wipes_on_fork);
   void forget(Range range);
+  void cut_out(Range range);
   void remember(Range range, bool wipes_on_fork);
 
   uintptr_t arena_address_ = 0;
@@ -73,6 +75,7 @@ class EarlyMemory {
   uintptr_t highest_ = 0;
   std::array<Mapping, 512> mappings_{};
   std::atomic<size_t> ever_used_ = 0;
+  Word edit_edges_ = 0;                                   // Odd during an edit.
   std::atomic<bool> any_is_protected_or_locked_ = false;  // Or once was.
 };
 
