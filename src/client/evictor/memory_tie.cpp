@@ -2,6 +2,8 @@
 
 #include <linux/io_uring.h>
 
+#include <utility>
+
 #include "base/geometry.h"
 #include "base/linux.h"
 #include "client/evictor/later_calls.h"
@@ -27,8 +29,11 @@ bool is_enabled(int userfaultfd) { return sys(SYS_ioctl, userfaultfd, UFFDIO_WAK
 
 // The process that attached. Its children of fork inherit this.
 constinit long founder = 0;
+constinit long place_for_ring = -1;
 
 }  // namespace
+
+void keep_place_for_ring() { place_for_ring = sys_mmap(0, kPageBytes, PROT_NONE, kAnonymous); }
 
 void MemoryTie::start_with(std::span<const int> userfaultfds) {
   count_ = userfaultfds.size();
@@ -61,6 +66,7 @@ void MemoryTie::tie_by_ring(bool more_to_come) {
   if (ring < 0) return;
   long page =
       sys(SYS_io_uring_register, ring, IORING_REGISTER_FILES, &files_, more_to_come ? files_.size() : count_);
+  if (place_for_ring >= 0) sys(SYS_munmap, std::exchange(place_for_ring, -1), kPageBytes);
   if (page == 0)
     page = sys_mmap(0, kPageBytes, PROT_NONE, MAP_SHARED, static_cast<int>(ring), IORING_OFF_SQES);
   if (page > 0 && sys(SYS_madvise, page, kPageBytes, MADV_DONTFORK) == 0) {

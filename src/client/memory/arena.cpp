@@ -442,9 +442,8 @@ void Arena::stop_filling(PageRange pages) {
 
 // Accessible pages must be served from their first moment, so they are made elsewhere.
 long Arena::map_replacement(PageRange pages, int protection) const {
-  const bool in_place = protection == PROT_NONE;
-  return sys_mmap(in_place ? address_of(pages.first) : 0, bytes_of(pages.count), protection,
-                  kAnonymous | (in_place ? MAP_FIXED : 0));
+  if (protection != PROT_NONE) return map_own(bytes_of(pages.count), protection, kAnonymous);
+  return sys_mmap(address_of(pages.first), bytes_of(pages.count), PROT_NONE, kAnonymous | MAP_FIXED);
 }
 
 bool Arena::prepare_to_take_back(PageRange pages, int protection) const {

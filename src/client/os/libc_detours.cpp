@@ -184,7 +184,7 @@ long map_thunks_near(std::span<uint8_t> code) {
   constexpr intptr_t kReach = 2000 * kStep;
   const intptr_t origin = reinterpret_cast<intptr_t>(code.data()) / kStep * kStep;
   // Where the kernel puts them, they need no page table of their own.
-  const long chosen = map_local(kThunksBytes);
+  const long chosen = sys_mmap(0, kThunksBytes, kReadWrite, kAnonymous);
   if (chosen < 0 || std::abs(chosen - origin) < kReach) return chosen;
   sys(SYS_munmap, chosen, kThunksBytes);
   for (intptr_t distance = 4 * kStep; distance < kReach; distance += distance / kStep / 4 * kStep) {

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/geometry.h"
+#include "client/memory/window.h"
 #include "client/os/kernel.h"
 
 namespace farfence::client {
@@ -26,9 +27,29 @@ inline bool holds_zeros(uintptr_t address) {
   return page[0] == std::byte{0} && std::memcmp(page, page + 1, kPageBytes - 1) == 0;
 }
 
+// Every mapping that the library makes for itself. The kernel would choose a hole that the program has left,
+// and may be about to fill with MAP_FIXED. So they lie just below the window, unless there is no room.
+inline long map_own(size_t bytes, int protection, int flags, int fd = -1) {
+  constexpr size_t kMostBytes = kWindowBytes / 4;
+  constexpr uintptr_t kFirstPlace = kWindowAddress - (2 * kMostBytes);
+  constexpr size_t kTries = 16;
+  static constinit std::atomic<size_t> passed = 0;
+  const uintptr_t at_random = page_start(reinterpret_cast<uintptr_t>(&passed));
+  for (size_t tries = 0; tries < kTries && bytes <= kMostBytes; ++tries) {
+    const uintptr_t place =
+        kFirstPlace + ((at_random + passed.fetch_add(bytes_of(pages_for(bytes)))) % kMostBytes);
+    // A hint, since a program's filter may forbid MAP_FIXED_NOREPLACE.
+    const long address = sys_mmap(place, bytes, protection, flags, fd);
+    if (address < 0 || static_cast<uintptr_t>(address) == place) return address;
+    sys(SYS_munmap, address, bytes);
+    passed += kMostBytes / kTries;
+  }
+  return sys_mmap(0, bytes, protection, flags, fd);
+}
+
 // Returns the address, or a negative errno. It takes no memory until it is written.
 inline long map_local(size_t bytes, std::initializer_list<int> advice = {}, int protection = kReadWrite) {
-  const long address = sys_mmap(0, bytes, protection, kAnonymous);
+  const long address = map_own(bytes, protection, kAnonymous);
   if (address < 0) return address;
   for (const int each : advice) {
     // EINVAL says that the kernel lacks what the advice would turn off.

@@ -264,7 +264,7 @@ long clone_with_arena(Attachment& attachment, const Arguments& arguments) {
 
 long fork_with_snapshot(Attachment& attachment, const Arguments& arguments, channel::Call begin) {
   alignas(16) static std::array<std::byte, 64 << 10> local_stack;  // Under the mutex.
-  const long shared = sys_mmap(0, sizeof(Birth), kReadWrite, MAP_SHARED | MAP_ANONYMOUS);
+  const long shared = map_own(sizeof(Birth), kReadWrite, MAP_SHARED | MAP_ANONYMOUS);
   if (shared < 0) return shared;
   std::atomic<uint32_t>& edges = attachment.host.evictor.channel().mailbox.fork_edges;
   ++edges;

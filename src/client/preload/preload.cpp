@@ -220,6 +220,7 @@ void make_heap_far(Attachment& attachment) {
 
 void start_heap(bool misses_functions) {
   early_memory.choose_place();
+  keep_place_for_ring();
   is_small = true;
   if (runs_invitation.hello.spec.attaches_late == 0 || misses_functions || !may_start_small()) attach_now();
   libcs_own<int(uintptr_t)>("brk")(early_memory.bottom_of_break());  // libc remembers the break.

@@ -6,6 +6,7 @@
 
 #include "channel/tie.h"
 #include "client/os/fatal_calls.h"
+#include "client/os/pages.h"
 
 namespace farfence::client {
 namespace {
@@ -36,7 +37,7 @@ bool take_place(long tie, off_t place) {
 
 void keep_by_mapping(long tie) {
   untie_from_run();
-  mapping = sys_mmap(0, kPageBytes, PROT_NONE, MAP_PRIVATE, static_cast<int>(tie));
+  mapping = map_own(kPageBytes, PROT_NONE, MAP_PRIVATE, static_cast<int>(tie));
   sys(SYS_close, tie);
 }
 

@@ -83,7 +83,7 @@ void do_on_spare(void* erased) {
 }  // namespace
 
 long map_signal_stack() {
-  const long address = sys_mmap(0, kSignalStackBytes, kReadWrite, kAnonymous | MAP_STACK);
+  const long address = map_own(kSignalStackBytes, kReadWrite, kAnonymous | MAP_STACK);
   if (address >= 0) sys(SYS_mprotect, address, kPageBytes, PROT_NONE);
   return address;
 }

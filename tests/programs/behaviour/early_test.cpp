@@ -6,6 +6,8 @@
 #include <linux/seccomp.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/shm.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
@@ -24,6 +26,7 @@ namespace behaviour {
 namespace {
 
 constexpr size_t kLarge = 48 * kMiB;
+constexpr uid_t kNobody = 65534;
 
 bool is_attached() {
   return std::ranges::any_of(std::filesystem::directory_iterator("/proc/self/task"), [](const auto& thread) {
@@ -44,6 +47,28 @@ int status_of(pid_t child) {
   int status = -1;
   waitpid(child, &status, 0);
   return status;
+}
+
+Bytes map_shared(size_t bytes) {
+  return bytes_at(mmap(nullptr, bytes, PROT_NONE, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0), bytes);
+}
+
+Bytes make_hole(size_t bytes) {
+  const Bytes hole = map_shared(bytes);
+  unmap(hole);
+  return hole;
+}
+
+bool is_locked(Bytes range) { return msync(range.data(), range.size(), MS_INVALIDATE) < 0 && errno == EBUSY; }
+
+// For the file's first page. It is unmapped afterwards.
+bool stays_shared_as_it_grows(void* page, int file) {
+  static uint64_t written = 0;
+  const Bytes grown = bytes_at(mremap(page, kPage, 2 * kPage, MREMAP_MAYMOVE), 2 * kPage);
+  *reinterpret_cast<uint64_t*>(grown.data()) = ++written;
+  unmap(grown);
+  uint64_t saved = 0;
+  return pread(file, &saved, sizeof saved, 0) > 0 && saved == written;
 }
 
 void forbid(uint32_t number) {
@@ -166,6 +191,56 @@ TEST_F(Small, AMappingThatGrowsKeepsItsAdvice) {
   const pid_t child = fork();
   if (child == 0) _exit(*grown);
   EXPECT_EQ(status_of(child), 0);
+}
+
+TEST_F(Small, ALockedMappingGrowsWithinTheLimitOnLocks) {
+  const rlimit limit{8 * kPage, 8 * kPage};
+  must(setrlimit(RLIMIT_MEMLOCK, &limit));
+  const Bytes early = map(4 * kPage);
+  must(mlock(early.data(), early.size()));
+  std::ignore = setuid(kNobody);
+  ASSERT_EQ(mremap(early.data(), early.size(), 9 * kPage, MREMAP_MAYMOVE), MAP_FAILED);
+  EXPECT_TRUE(is_locked(early));
+  void* const grown = mremap(early.data(), early.size(), 8 * kPage, MREMAP_MAYMOVE);
+  ASSERT_NE(grown, MAP_FAILED);
+  EXPECT_TRUE(is_locked(bytes_at(grown, 8 * kPage).first(kPage)));
+}
+
+TEST_F(Small, AFileStaysSharedWhereThreadsUnmappedPiecesAtOnce) {
+  constexpr size_t kPieces = 1024;
+  const std::array<Bytes, 2> pools{map(kPieces * kPage), map(kPieces * kPage)};
+  const int file = memfd_create("file", 0);
+  must(ftruncate(file, 2 * kPage));
+  for (const Bytes pool : pools) {
+    std::atomic<size_t> next = 0;
+    std::atomic<int> ready = 0;
+    const auto release = [&] {
+      for (++ready; ready < 3;) std::this_thread::yield();
+      for (size_t piece = next++; piece < kPieces; piece = next++) unmap(pool.subspan(piece * kPage, kPage));
+    };
+    std::ignore = std::array{std::jthread(release), std::jthread(release), std::jthread(release)};
+    for (size_t piece = 0; piece < kPieces; ++piece) {
+      void* const place = mmap(&pool[piece * kPage], kPage, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+      ASSERT_TRUE(stays_shared_as_it_grows(place, file));
+    }
+  }
+}
+
+TEST_F(Small, SoDoesASegmentThatHasReplacedAnEarlyMapping) {
+  const int segment = static_cast<int>(must(shmget(IPC_PRIVATE, 2 * kPage, 0600)));
+  const void* const elsewhere = shmat(segment, nullptr, 0);
+  shmctl(segment, IPC_RMID, nullptr);
+  const Bytes place = map(2 * kPage);
+  ASSERT_EQ(shmat(segment, place.data(), SHM_REMAP), place.data());
+  *static_cast<volatile char*>(mremap(place.data(), kPage, 2 * kPage, MREMAP_MAYMOVE)) = 7;
+  EXPECT_EQ(*static_cast<const volatile char*>(elsewhere), 7);
+}
+
+TEST_F(Small, FarMemoryMovesIntoAHole) {
+  const Bytes far = map_filled(kLarge, 1);
+  const Bytes hole = make_hole(kLarge);
+  ASSERT_EQ(mremap(far.data(), kLarge, kLarge, MREMAP_MAYMOVE | MREMAP_FIXED, hole.data()), hole.data());
+  EXPECT_EQ(mismatch(hole, 1, far.data()), "");
 }
 
 TEST_F(Small, ItsChildAttachesByItself) {
