@@ -26,11 +26,11 @@ We read the reclaim path of Linux 6.12, and listed where 7.3's memory code looks
 | **Make it one for 200 µs, when it is seen starved in those locks** | Kept |
 
 Once an order is 10 ms late, the daemon reads the state and the kernel stack of that process's evictors. One that is ready to run, and inside `lru_cache_disable`, gets the lowest real-time priority, and then its own policy back.
-Waiters get it too, since the mutex is handed to them. Outside the locks a job goes at its own pace. The daemon rests four times as long as it has looked and lent, up to 100 ms.
+Waiters get it too, since the mutex is handed to them. While one waits for a grace period, so does any that [was preempted in the kernel](bugs/low-priority-job-stalls-a-reserved-service.md). Otherwise a job goes at its own pace. The daemon rests four times as long as it has looked and lent, up to 100 ms.
 
 ## Results
 
-A reserved service and the daemons share two cores of an emulated guest. Two scans and four busy programs share the third. Each figure is the service's longest access in one run of 25 s, on a busy machine.
+These are from before the loans for grace periods. A reserved service and the daemons share two cores of an emulated guest. Two scans and four busy programs share the third. Each figure is the service's longest access in one run of 25 s, on a busy machine.
 
 | The scans | Linux | Without loans, s | With |
 |---|---|--:|--:|
@@ -49,4 +49,4 @@ had the service's evictor waiting for the mutex, against 16 of 50 without. About
 - A daemon that is killed or stopped during a loan leaves the priority in place until it, or the next one, runs.
 - A process with a finite `RLIMIT_RTTIME` gets no loan. A model found that one with a limit of 0 was killed for it. No test in the project shows that.
 - Nothing is lent without `CAP_SYS_NICE`, in a cgroup of version 1 that has no real-time budget, or if the kernel shows no stacks. The test of memory that was mapped before attaching is no order, and gets no loan.
-- It does not help against [a real-time thread](bugs/real-time-thread-stalls-writers.md), nor against an unpaged program that is starved in the same locks, or any thread that delays the grace period.
+- It does not help against [a real-time thread](bugs/real-time-thread-stalls-writers.md), nor against an unpaged program that is starved in the same locks, or a program's own thread that delays the grace period.

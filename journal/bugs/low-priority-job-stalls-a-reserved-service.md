@@ -8,9 +8,18 @@
 
 **Mended in part.** The host daemon [lends such a thread priority](../lent-priority.md). That page has the costs and the limits.
 
-**What is left.** On Linux 6.18 the service still [waited up to 1.1 s](../lent-priority.md#results) beside niced scans. The test, which starves its jobs harder, showed a wait of over 12 s there in 1 run of 4.
+**A second cause.** Debian's 6.18 preempts kernel code, and its 6.12 does not. A starved thread can then lose its core while it reads under RCU, and `mbind`'s grace period waits for it. Neither kernel has `CONFIG_RCU_BOOST`.
+Mostly that thread was a job's evictor, which had just released a page table's lock. So while an evictor with a late order waits for a grace period, the daemon now also lends priority to those that were preempted in the kernel.
 
-We suspect a second cause, and have not confirmed it. Debian's 6.18 preempts kernel code, and its 6.12 does not. A starved thread of any program can then be preempted while it reads under RCU, and `mbind`'s grace period waits for it.
-Neither kernel has `CONFIG_RCU_BOOST`, and no loan reaches such a thread. Booting 6.18 with `preempt=voluntary` would test this.
+| Linux 6.18 in QEMU, with the test's jobs | Rounds of 80 in which the writer's evictor waited for 1.5 s |
+|---|--:|
+| Before | 25 |
+| Before, with `preempt=voluntary` | 0 |
+| Our first version, which looked for `_sys_` in the stack. `mbind` has no such frame there | 20 |
+| With the further loans | 3 |
 
-**Tests.** `test_pages_leave_beside_jobs_that_get_no_core` in `tests/programs/behaviour/test_kernels.py`, where the writer waited for over 12 s without the fix, on Linux 6.18. It is expected to fail there, and must pass on 6.12. Beside it is `test_a_new_daemon_takes_back_the_priority_that_the_last_one_lent`.
+**Cost.** More loans on a host whose cores are busy, within the same fifth of one core.
+
+**What is left.** In those three rounds a job's own thread had been preempted in a page fault. Any starved program can do that, paged or not. We lend such threads nothing, since a program can see and change its threads' policy, and has any number of them.
+
+**Tests.** `test_pages_leave_beside_jobs_that_get_no_core` in `tests/programs/behaviour/test_kernels.py`, where the writer waited for over 12 s without the fix, on Linux 6.18. It is expected to fail there, and must pass on 6.12. Beside it are `test_no_starved_evictor_holds_up_the_grace_period_that_a_writer_waits_for`, for the second cause, and `test_a_new_daemon_takes_back_the_priority_that_the_last_one_lent`.

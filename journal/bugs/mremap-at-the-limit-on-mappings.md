@@ -28,6 +28,7 @@ A fix would have to keep mappings for the move, make it one call, or hold those 
 |---|---|
 | Keep mappings for it | Linux has one count for the process. A spare one must be given back before the step that needs it, and another thread can take it in between |
 | Make it one call | An absent page is known by its address, so a far move must change the table and the mappings in separate steps |
+| Let the kernel move first, and give the far pages up only if it succeeded | An order to drop one of those pages may be under way, and would empty the new mapping. The evictor and a restarted daemon would have to know of the move |
 | Trap inline calls on local memory | The filter outlives `exec`. Every loader makes such calls before any handler is set, and would die |
 | Stop the other threads | Their `poll` or `nanosleep` would fail with `EINTR`, in every program that moves memory |
 | Refuse the move beside other threads, or further from the limit | The first refuses every threaded `realloc`. No margin is enough, since a thread can map any number meanwhile |

@@ -12,6 +12,9 @@
 |---|---|
 | A test that waits for no other core | We [tried two](../lent-priority.md#tests-that-need-no-such-lock). One can lose a read. The other is 16 times as slow, and takes pages in that core's list for held |
 | Lend the evictor priority | It is asleep. The starved thread is the kernel's |
-| Lend that kernel thread priority | Not built. It would have to go ahead of the real-time thread, with whatever other work it has, and that is the operator's choice |
+| Lend that kernel thread priority | It works: the evictor was waiting in 3 samples of 100, against 50 and 36. But that thread then goes ahead of the real-time one for every batch, with whatever other work it has, and that is the operator's choice |
+| Keep every core's list switched off, by leaving a thread asleep inside `move_pages` | It was waiting in 16 samples of 100. It would also take those lists from every page fault on the machine |
+
+Both were tried by hand in one guest with Linux 6.12, for 10 s each.
 
 **Test,** expected to fail: `test_pages_leave_beside_a_real_time_thread_that_never_sleeps` in `tests/programs/behaviour/test_kernels.py`.

@@ -12,6 +12,7 @@ signal stack is shared with another thread or has been reused. The kernel writes
 | Copy the frame away at once | The bytes are overwritten by then |
 | Keep ours installed, and have each stand-in copy its frame to their stack and install that | It would work until a handler jumps away, and not for a stack or handler that is set inline, as Go's are. It costs each thread 1 MiB of addresses, and every handler of every program would depend on our rewriting the kernel's frame, in order to excuse a few that are wrong already |
 | Refuse a stack that is shared | Nothing shows reuse, and it would stop programs that make no inline call |
+| Divert inline calls as libc's are, so that they raise no signal | It means rewriting any program's code, where two bytes leave no room for a jump, and it misses code that is made later |
 | Notify a supervisor in place of the trap | The call must be served in the calling thread, and only a signal gets code to run there |
 
 Only the first was built. It kept the reused stack whole, but all three of the tests' Go programs that start children then failed. Calls through libc or `syscall` raise no signal, and are safe.

@@ -8,7 +8,7 @@ import pytest
 
 from actors import Actor
 from fleets import holds_within
-from local_cluster import process_state, wait_until
+from local_cluster import of_each_thread, process_state, wait_until
 
 
 def test_a_program_stops_if_the_rest_of_its_read_fits_its_headroom(make_rig):
@@ -76,3 +76,19 @@ def test_landlock_rules_for_all_threads_are_taken_during_a_longer_read(make_rig)
     if program.returncode == 2:
         pytest.skip("needs Linux 7.0 with Landlock")
     assert program.returncode == 0
+
+
+@pytest.mark.known_bug("killed-program-is-not-reaped-while-traced", shows="it cannot be reaped", depends_on_timing=True)
+def test_a_program_that_is_killed_as_it_stops_can_be_reaped_while_the_daemon_is_paused(make_rig):
+    rig = make_rig(link="100Mbit")
+    program = rig.start([sys.executable, "-c", READER], limit="4M")
+
+    def is_traced():
+        return any("TracerPid:\t0\n" not in status for status in of_each_thread(program.pid, "status").values())
+
+    holds_within(20, is_traced)
+    rig.pause("host0")
+    program.kill()
+    is_reaped = holds_within(3, lambda: program.poll() is not None)
+    rig.resume("host0")
+    assert is_reaped, "it cannot be reaped"

@@ -118,3 +118,39 @@ def test_in_a_pipe_while_their_mapping_changes(cluster, change, undo):
     result = execute(sender, check=False)
     assert result.returncode != -signal.SIGALRM, "the sender hung"
     assert (result.returncode, result.stderr) == (0, "")
+
+
+# A pipe holds a page 256 times. Just as the page leaves, four more pipes get the same, and then it is read.
+BROADCASTER = """
+import ctypes, fcntl, mmap, os, signal, threading, time
+libc, pagemap = ctypes.CDLL(None), os.open("/proc/self/pagemap", os.O_RDONLY)
+page, other = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE), mmap.mmap(-1, 16 << 20, mmap.MAP_PRIVATE)
+start, others_start = (ctypes.addressof(ctypes.c_char.from_buffer(block)) for block in (page, other))
+def press():
+    while True:
+        ctypes.memset(others_start, 1, len(other))
+threading.Thread(target=press, daemon=True).start()
+pipes = [os.pipe() for _ in range(5)]
+for reader, _ in pipes:
+    fcntl.fcntl(reader, fcntl.F_SETPIPE_SZ, 1 << 20)
+end = time.monotonic() + 5
+while time.monotonic() < end:
+    signal.alarm(10)
+    page[0] = 1
+    assert libc.vmsplice(pipes[0][1], (ctypes.c_size_t * 512)(*[start, 1] * 256), 256, 0) == 256
+    while os.pread(pagemap, 8, start >> 9)[7] >> 7 and time.monotonic() < end:
+        pass
+    for _, writer in pipes[1:]:
+        assert libc.tee(pipes[0][0], writer, 256, 0) == 256
+    assert page[0] == 1
+    for reader, _ in pipes:
+        assert os.read(reader, 256) == bytes([1]) * 256
+os._exit(0)
+"""
+
+
+@pytest.mark.known_bug("page-in-a-thousand-pipes-hangs", shows="the sender hung", depends_on_timing=True)
+def test_in_a_thousand_places_just_as_it_leaves(cluster):
+    result = execute([*cluster.prefix(limit="8M", attach="at-once"), sys.executable, "-c", BROADCASTER], check=False)
+    assert result.returncode != -signal.SIGALRM, "the sender hung"
+    assert (result.returncode, result.stderr) == (0, "")
