@@ -310,6 +310,10 @@ class Rig(Cluster):
     def node(self, name):
         return self.entry(self.status(), name)
 
+    def report_of(self, name):
+        """Its part of the first status that it answers. That of a node which was too slow has no figures."""
+        return self.entry(self.wait_for(lambda status: self.entry(status, name).get("state", "down") != "down"), name)
+
     def counter(self, name):
         """The sum of a counter over the donors that answer."""
         return sum(donor["counters"][name] for donor in self.status()["donors"] if donor["state"] != "down")

@@ -83,13 +83,19 @@ def test_other_threads_allocate_while_a_call_sends_or_fetches_many_pages(make_ri
     assert_no_stall([job], 0, "an allocation")
 
 
-def test_a_resumed_fork_leaves_the_room_for_repair(make_rig):
-    rig = make_rig(hosts=2, donor_mib=128)
+def kill_the_daemon_in_a_fork(rig, script):
+    """Returns the job that forks, and a rival for its room on the other host."""
     await_memory(rig)
     job, rival = Actor(rig, "job", "fill 16"), Service(rig, "rival", "take 12", host=1)
-    job.tell("child")
+    job.tell(script)
     await_child(job)
     rig.kill("host0")
+    return job, rival
+
+
+def test_a_resumed_fork_leaves_the_room_for_repair(make_rig):
+    rig = make_rig(hosts=2, donor_mib=128)
+    job, rival = kill_the_daemon_in_a_fork(rig, "child")
     rival.do("hoard", "thread; repeat; hoard")
     assert start_host(rig) is None
     assert job.answer() != "no answer" and job.do("failed-children") == 0
@@ -111,11 +117,7 @@ def test_other_threads_write_while_a_resumed_fork_waits_for_a_repair(make_rig):
 
 def test_a_fork_gives_a_living_child_or_none_though_its_room_is_taken_while_the_daemon_is_down(make_rig):
     rig = make_rig(hosts=2, donor_mib=128)
-    await_memory(rig)
-    job, rival = Actor(rig, "job", "fill 16"), Service(rig, "rival", "take 12", host=1)
-    job.tell("child; read; exit")
-    await_child(job)
-    rig.kill("host0")
+    job, rival = kill_the_daemon_in_a_fork(rig, "child; read; exit")
     rival.do("hoard")
     assert start_host(rig) is None
     assert job.answer() == "ENOMEM" or job.do("reap") == 0, "fork returned a child that was killed"

@@ -36,12 +36,17 @@ def test_a_second_run_stops_and_leaves_the_first_runs_pages_alone(own_network, m
     assert machine.ask("read") == "b"
 
 
-def test_a_second_run_stops_though_every_donor_has_restarted(own_network, make_cluster):
-    rig = make_cluster(BesideAGuest, donors=2)
+def ahead_of_its_snapshot(rig):
     machine = SavedMachine(rig)
     machine.save("snapshot")
     machine.run_on()
     assert machine.ask("fill a") == "a"
+    return machine
+
+
+def test_a_second_run_stops_though_every_donor_has_restarted(own_network, make_cluster):
+    rig = make_cluster(BesideAGuest, donors=2)
+    machine = ahead_of_its_snapshot(rig)
     machine.switch_off()
     for donor in rig.donors:
         rig.kill(donor)
@@ -53,10 +58,7 @@ def test_a_second_run_stops_though_every_donor_has_restarted(own_network, make_c
 
 def test_a_second_run_stops_though_its_daemon_restarts_before_it_reaches_a_donor(own_network, make_cluster):
     rig = make_cluster(BesideAGuest, donors=2)
-    machine = SavedMachine(rig)
-    machine.save("snapshot")
-    machine.run_on()
-    assert machine.ask("fill a") == "a"
+    machine = ahead_of_its_snapshot(rig)
     rig.cut(["guest"], rig.donors)
     machine.go_back_to("snapshot")
     assert machine.ask("kill the daemon") == "the daemon has ended"

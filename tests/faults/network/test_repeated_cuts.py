@@ -11,7 +11,7 @@ def test_a_read_finds_its_page_in_a_copy_that_made_way_for_others(make_rig):
     job = Actor(rig, "job", "fill 4", FLUSH, "read", limit="1M", attach="at-once")
 
     def donors_with(test):
-        return {view["name"] for view in rig.node("host0")["donors"] if test(view)}
+        return {view["name"] for view in rig.report_of("host0")["donors"] if test(view)}
 
     def write_around_all_holders():
         holders = wait_until(lambda: donors_with(lambda view: view["copies"] and view["state"] == "up"), PATIENCE,

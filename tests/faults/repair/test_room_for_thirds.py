@@ -54,7 +54,7 @@ def test_the_third_copies_of_an_absent_host_give_way_to_second_ones(make_rig):
     lose(rig, "donor4")
     await_down(rig, "donor4", "host1")
     rig.await_all_copies()
-    views = [view for view in rig.node("host1")["donors"] if view["state"] != "down"]
+    views = [view for view in rig.report_of("host1")["donors"] if view["state"] != "down"]
     rig.kill("host1")
     lose(rig, min(views, key=lambda view: view["copies"])["name"])
     assert_dwindles(lambda: rig.node("host0").get("single_copy_bytes", math.inf) / MiB, "have one copy")

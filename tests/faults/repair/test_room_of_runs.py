@@ -85,7 +85,7 @@ def test_a_host_that_boots_after_a_loss_leaves_a_paused_hosts_runs_their_room_fo
     Service(rig, "service", f"fill {int(mib_of(rig, 'latency_room')) - 4} 8", "read", limit="1M")
     filled = time.monotonic()
     if counted:
-        wait_until(lambda: time.monotonic() - rig.node("donor2")["hosts"][0]["seconds_since_heard"] > filled,
+        wait_until(lambda: time.monotonic() - rig.report_of("donor2")["hosts"][0]["seconds_since_heard"] > filled,
                    what="a heartbeat that counts all of that")
     rig.pause("host0")
     rig.restart("donor0", "donor1", empty=True)

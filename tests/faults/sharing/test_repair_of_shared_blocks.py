@@ -51,7 +51,7 @@ def test_mending_a_few_inherited_pages_takes_no_room(make_rig):
     store.tear_pages(rig.store("donor0"), every=BLOCK)
     rig.start_node("donor0")
     rig.await_health()
-    rig.wait_for(lambda status: rig.entry(status, "donor0")["counters"]["pages_damaged"])
+    rig.wait_for(lambda status: rig.entry(status, "donor0").get("counters", {}).get("pages_damaged"))
     rig.await_two_copies()
     assert_hold_at_most(rig, before)
     parent.do("read")

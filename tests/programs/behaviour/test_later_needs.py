@@ -30,8 +30,9 @@ def test_so_has_a_child_that_has_lived_a_while(cluster):
     wait_until(lambda: "[aio]" in mappings.read_text(), what="the child's request")
 
 
-@pytest.mark.known_bug("used-up-aio-limit-kills", shows="the child has none")
+@pytest.mark.known_bug("used-up-aio-limit-kills", shows="the child has none", depends_on_timing=True)
 def test_so_has_its_child(cluster):
+    """One that is kept from a core for a second has lived a while."""
     script = "import os; os.wait() if os.fork() else print(open('/proc/self/maps').read())"
     result = execute([*faking(KCMP, error=errno.EPERM), *cluster.prefix(attach="at-once"), sys.executable, "-c",
                       script])
