@@ -52,7 +52,7 @@ typedef struct farfence_options {
   const char* socket_path;     /* Default: $FARFENCE_SOCKET, or else /run/farfence/host.sock. */
   const char* name;            /* Shown by `farfence status`; up to 64 bytes. Default: the program's name. */
   uint64_t reserve_bytes;      /* Cache that no neighbour can take. */
-  uint64_t limit_bytes;        /* The most cache to use. */
+  uint64_t limit_bytes;        /* The most that its share of the cache grows to. */
   uint64_t commit_limit_bytes; /* The most far memory to commit. */
   farfence_class run_class;
   uint64_t copies;             /* How many failure domains keep each page: 2, the default, or 3. */

@@ -65,7 +65,6 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [benefit](benefit.md) | A job takes a service's frames only for a measured gain |
 | [cgroup-account](cgroup-account.md) | One account for each memory cgroup |
 | [waits](waits.md) | Where a miss's time goes, and who is to blame |
-| [explain](explain.md) | What `explain` shows at the quota |
 | [turns](turns.md) | Jobs that thrash together take turns |
 | [settling](settling.md) | How long quotas take to settle in a cache of 24 GiB |
 | [explain](explain.md) | What `explain` shows at the quota, and how good its advice is |
@@ -154,6 +153,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [ipv6](ipv6.md) | A socket takes both families only once it needs to |
 | [key-rotation](key-rotation.md) | One cluster key in common is enough, and removing one ends its sessions |
 | [link-rate](link-rate.md) | Nodes find their link's rate from delay |
+| [own-load](own-load.md) | Each process has a window, so that our own traffic does not delay heartbeats |
 | [two-classes](two-classes.md) | Services' packets are marked, and nodes see whether that works |
 | [streams](streams.md) | One request reads many messages ahead |
 | [compression](compression.md) | Short pages on the network, with no change to the store |
@@ -184,6 +184,8 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [stock-kernels](stock-kernels.md) | Debian 13's kernel, in a guest |
 | [half-speed](half-speed.md), [starved-machines](starved-machines.md) | Fault tests on slow and crowded machines |
 | [strict-again](strict-again.md), [second-reading](second-reading.md), [second-reading-0.6](second-reading-0.6.md), [second-reading-room](second-reading-room.md) | Tests that had been loosened, and what that hid |
+| [leads-on-long-calls](leads-on-long-calls.md) | Suspected stalls in calls and eviction, and what trials showed |
+| [promises-of-0.6.1](promises-of-0.6.1.md) | Where the manual promised too little or contradicted itself, and how each case stands |
 | [fault-check](fault-check.md), [final-check](final-check.md), [promise-check-0.4](promise-check-0.4.md) | Independent checks of the promises |
 | [check-0.6-programs](check-0.6-programs.md), [check-0.6-daemons](check-0.6-daemons.md), [check-0.6-miss-path](check-0.6-miss-path.md), [check-0.6-copies-and-room](check-0.6-copies-and-room.md), [check-0.6-release](check-0.6-release.md) | Independent checks of 0.6.0 |
 

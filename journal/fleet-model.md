@@ -62,6 +62,21 @@ Each survivor is the only source for what it shared with the dead donor, and gro
 
 Under load, 3,000 hosts and 400 donors gave no first figure in seven minutes and 10 GB. Most of that time went to each host looking at all its donors whenever one answers.
 
+## Against real daemons
+
+`tests/scale/check_model.py compare` puts one load on real daemons and on the model. These are single runs with three donors, on 20 cores of an AMD guest, over the simulated link. Each cell has the real figure first.
+
+| | Four hosts, 2 Gbit/s | Four hosts, 5 Gbit/s | Two hosts, 25 Gbit/s |
+|---|--:|--:|--:|
+| Access p99 alone, µs | 52, 69 | 49, 56 | 34, 50 |
+| Beside scans | 291, 182 | 120, 101 | 51, 59 |
+| As a donor dies | 209, 186 | 162, 97 | 58, 61 |
+| A host's scans, MiB/s | 104, 114 | 154, 312 | 712, 1,603 |
+| Repair, s | 9.7, 10.2 | 9.9, 5.5 | 4.9, 3.8 |
+
+So the model's p99 is good to about 45% either way. Its rates are within 10% on the slowest links. On faster ones, where the three real donors shared five cores, they are up to twice too good.
+The slowest hundredth of real misses beside scans took two to seven times as long as the model's.
+
 ## Older figures that were not measured again
 
 - On an 8-core guest, a service beside four scans at 1 Gbit/s had a query p99 of 0.9-4.1 ms with `link` unset. [The entry on rates](link-rate.md) has those runs. `shaped_links.py --only told` did not finish in the minute that it was given. Its first case, with `link` set, had 0.18 ms.

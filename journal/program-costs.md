@@ -2,6 +2,7 @@
 
 These are the runs behind [programs.md](../docs/programs.md#slowdown). The first table and the costs of calls were measured on release 0.2.0, and the three
 runs with everything resident on 0.3.0. They have not been repeated on 0.4.0, which changed the host's threads and how a thread waits.
+Four jobs were run once more on 0.6.0, for the manual's table. All were worse than here, and the cause is not known.
 
 | Program | Memory | Native | 100% | 50% | 25% | Misses at 25% | 25%, donor killed |
 |---|--:|--:|--:|--:|--:|--:|--:|

@@ -50,7 +50,7 @@ might never leave. Patching libc takes 461 µs where it took 445 (medians of 201
 
 ## Futex operations that write
 
-An independent tester found the same kind in living processes. For `FUTEX_WAKE_OP` and priority inheritance, the kernel makes its page writable by a path that may not wait
+Another model found the same kind in living processes. For `FUTEX_WAKE_OP` and priority inheritance, the kernel makes its page writable by a path that may not wait
 for userfaultfd. A waiter whose mutex had been evicted aborted at its next signal in 10 runs of 10. Our tests had only the operations that read.
 
 Retrying on `EFAULT` would not do, since a waiter can meet it after the kernel has made it the owner. So the filter traps these operations on far words, and the page is

@@ -1,6 +1,6 @@
 # Snapshots, large hosts and rolling restarts
 
-`tests/scale/stalls.py` has a benchmark for each. [scale.md](../docs/scale.md#on-one-machine) has the current figures.
+`tests/scale/stalls.py` has a benchmark for each. [The last section](#the-figures-of-060) has the figures of 0.6.0.
 
 ## Snapshots
 
@@ -87,3 +87,16 @@ unanswered for each host and donor (`a3d7628`) they dropped 1,340, and the longe
 
 The second is overload that feeds itself. With 28 hosts on links of 100 Mbit/s, accesses took 1 to 2 s with no restart at all. That was
 before rates were found from delay, and there, as in the large run, the hosts' least credits added up to twice a donor's link.
+
+## The figures of 0.6.0
+
+The scripts are in `tests/scale`. These are single runs unless stated, on ten cores of a busy AMD guest. Most time a graph service.
+
+| Command | Case | Measured | Target |
+|---|---|---|---|
+| `stalls.py donor_restarts --hosts 4` | Four donors restart in turn | Longest write 23 ms | 250 ms |
+| `stalls.py large_host --seconds 4` | The host daemon restarts under 47 processes that have committed 117 GiB each | A stall of 0.33 s; two copies after 2.2 s | 1 s; 10 s |
+| `stalls.py snapshots --seconds 7` | Four writers of 1 GiB fork every 3 s, and share five cores with the service and the daemon | Query p99 **2.7 times** that without forks | 1.5 times |
+| `overload.py --phases overload` | Sixteen hosts read all their memory at once, from four donors of 300 Mbit/s; three runs | No donor is called late, and no page has one copy. [A cold start](overload.md#what-is-left) left up to 124 MiB with one | 0 MiB |
+
+Three later runs killed and restarted the daemon under those 47 processes, and the service stalled for 1.7 s in each. Some of that was the script's own wait, and the rest was not traced.

@@ -65,7 +65,7 @@ The "after" column above, and some trials of constants, still had it.
 
 ## Shapes that were not tuned on
 
-One run each, in turn with the code before this round. GiB/s (pages fetched for each one used).
+One run each, in turn with the code before these changes. GiB/s (pages fetched for each one used).
 
 | Shape | Before | First pass | Later passes |
 |---|---|--:|---|
@@ -90,7 +90,7 @@ Polars' small chunks were one. Its threads drifted apart before six guesses had 
 
 | Polars, 4,096 rows, GiB/s | 32 vCPUs | Eight cores, six columns and threads |
 |---|---|---|
-| Before this round | 0.79, 0.72, 0.66 | |
+| Before these changes | 0.79, 0.72, 0.66 | |
 | Six true guesses | 0.30, 0.31, 0.32 | 0.31, 0.39, 0.33 |
 | **Two** | 1.59, 1.34, 1.60 | 1.62, 1.48, 0.30, 1.51 |
 | One | | 0.34 |

@@ -8,4 +8,4 @@
 
 **Fix.** A child gets [room of its own](../room-for-children.md), and is never killed for its parent's sake.
 
-**Test.** `test_a_parents_write_spares_its_child_if_moves_can_make_the_room` in `tests/faults/sharing/test_room_after_forks.py`.
+**Test.** `test_a_parents_write_spares_its_child_in_a_large_and_uneven_fleet` in `tests/faults/sharing/test_room_after_forks.py`.

@@ -12,6 +12,6 @@ A second `drain` of the same donor now only watches. It used to count the copies
 
 **Cost.** During a drain of a nearly full fleet, memory that another host has just freed can be refused for a few seconds.
 
-That alone left the tester's script failing, since it forked before the host had heard of the drain. So a draining donor now puts off a host's grants until the host says that it has heard, and an allocation starts again when it does. At first the host waited for its next heartbeat, and a second tester found that every drain then stalled allocations for 2 s. It now sends one at once.
+That alone left the script that had shown it failing, since it forked before the host had heard of the drain. So a draining donor now puts off a host's grants until the host says that it has heard, and an allocation starts again when it does. At first the host waited for its next heartbeat, and a second model found that every drain then stalled allocations for 2 s. It now sends one at once.
 
 **Test.** `test_what_is_granted_during_a_drain_leaves_that_room_too`, in `tests/faults/repair/test_room_for_repair.py`. The stall of 2 s has no test: two that were written passed without the fix.

@@ -6,7 +6,7 @@
 
 **Cause.** The overdraft for pins is bounded by an eighth of the cache, and not by the cgroup.
 
-**Tried, and undone.** The overdraft had to fit the run's part of its cgroup too, and the pinner was then killed in the service's place. But a tester showed that this part can be far below what the cgroup has free.
+**Tried, and undone.** The overdraft had to fit the run's part of its cgroup too, and the pinner was then killed in the service's place. But a model showed that this part can be far below what the cgroup has free.
 A reserved service with 56 MiB pinned was killed in a half-empty cgroup, once a neighbour had ten sleeping children. That is worse, since it takes no misbehaving program.
 
 **Fix.** An overdraft takes only [what the cgroup is measured to have free](../headroom.md).

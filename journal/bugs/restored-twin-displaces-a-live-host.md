@@ -6,7 +6,7 @@
 
 **Cause.** A state with no program was taken from anywhere. Once [starts followed the uptime](restored-state-repeats-numbers.md), even an old one outranked the running daemon.
 
-**Fix.** A state from another boot of the kernel is always refused. So is one at another address, if its pid namespace cannot be seen or has programs that it lacks. The first attempt missed those programs, and a tester found that. An operator's file in `state-dir` no longer counts as a program there.
+**Fix.** A state from another boot of the kernel is always refused. So is one at another address, if its pid namespace cannot be seen or has programs that it lacks. The first attempt missed those programs, and a model found that. An operator's file in `state-dir` no longer counts as a program there.
 
 **Cost.** An idle host's container that comes back at a new address must have its state removed.
 

@@ -8,4 +8,4 @@
 
 **Fix.** A child gets [room of its own](../room-for-children.md), so every copy counts, whether or not its host answers.
 
-**Test.** `test_the_shared_room_of_a_host_that_is_down_counts_once` in `tests/faults/sharing/test_repair_of_shared_blocks.py`.
+**Test.** `test_a_pool_counts_for_no_more_room_while_its_host_is_down` in `tests/faults/sharing/test_repair_of_shared_blocks.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** A clone keeps the image's `identity.key`. What sets it apart is in a file that 0.4.0 does not read, and 0.4.0 takes a second daemon with one key for a reboot.
 
-**Fix.** The way back in `docs/deploy.md` now empties each host's `identity-dir`. The tester's script held with that step.
+**Fix.** The way back in `docs/deploy.md` now empties each host's `identity-dir`. The script that had shown it held with that step.
 
 **Test.** None in this repository, since the loss is in 0.4.0's code.

@@ -94,7 +94,7 @@ groups:
         expr: farfence_problem{code=~"PATH_DOWN|HOST_REFUSED"}
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "A host cannot use a running donor"}
+        annotations: {summary: "A host cannot use a running donor, or two donors cannot reach each other"}
       - alert: FarfenceDonorDown
         expr: farfence_donor_up == 0
         for: 2m
