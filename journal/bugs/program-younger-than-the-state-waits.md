@@ -1,4 +1,4 @@
-# A program that a restored state lacked waited for ever
+# A program that a restored state lacked waited for ever (partly open)
 
 **Found** by a model, checking [the fix for restored states](restored-state-and-identity.md). `state-dir` and `identity-dir` are restored from one backup, and the later state is deleted. A program that began after the backup then waited at its next miss, until it was killed.
 
@@ -15,3 +15,4 @@ Keeping a second page table in each process: its key would then be in the progra
 **Since then,** this covers [a backup of an earlier boot](earlier-boots-backup-strands-programs.md) too.
 
 **Test.** `test_a_program_that_a_restored_state_lacks_is_not_left_waiting` in `tests/faults/hosts/test_copied_disks.py`. As an expected failure it gave up after 5 s. It now has the rig's usual patience.
+The program is still lost, so `test_such_a_program_keeps_its_pages` is expected to fail.

@@ -89,3 +89,35 @@ def test_the_notice_does_not_kill_a_program_whose_stderr_has_no_reader(cluster):
     result = subprocess.run(command, stdout=subprocess.PIPE, stderr=theirs, text=True, timeout=60)
     os.close(theirs)
     assert (result.returncode, result.stdout.count("refused")) == (0, 50)
+
+
+# Four workers take 64 MiB each, and fork at once. It prints how many got a child, while all the children live.
+FORKING_POOL = """
+import mmap, os
+(told, tell), (go, start), (end, _living) = os.pipe(), os.pipe(), os.pipe()
+def hear():
+    return b"".join(os.read(told, 1) for _ in range(4))
+for _worker in range(4):
+    if os.fork() == 0:
+        os.close(start), os.close(_living)
+        block = mmap.mmap(-1, 64 << 20, mmap.MAP_PRIVATE)
+        os.write(tell, b".")
+        os.read(go, 1)
+        try:
+            if os.fork() == 0:
+                os.write(tell, b"y")
+        except OSError:
+            os.write(tell, b"n")
+        os.read(end, 1)
+        os._exit(0)
+hear()
+os.close(start)
+print(hear().count(b"y"))
+"""
+
+
+@pytest.mark.known_bug("forks-at-once-pass-a-limit", shows="past the limit", depends_on_timing=True)
+def test_forks_at_once_keep_within_the_commit_limit(make_cluster):
+    cluster = make_cluster(donor_size="1G")
+    children = int(cluster.run([sys.executable, "-c", FORKING_POOL], commit_limit="400M", attach="at-once").stdout)
+    assert (4 + children) * 64 <= 400, f"{children} children took the run past the limit"

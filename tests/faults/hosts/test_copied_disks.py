@@ -292,6 +292,21 @@ def test_a_program_that_a_restored_state_lacks_is_not_left_waiting(rig, backup_i
     assert next_line(program) in (RIGHT, f"ended with status {-signal.SIGKILL}")
 
 
+@pytest.mark.known_bug("program-younger-than-the-state-waits", shows="ended with status -9")
+def test_such_a_program_keeps_its_pages(rig):
+    def start_program():
+        program = rig.start([sys.executable, "-c", MARKER], limit="8M")
+        assert next_line(program) == "ready"
+        assert ask(program, "write") == RIGHT
+        return program
+
+    program = restore_state_and_identity_after(rig, start_program)
+    with contextlib.suppress(BrokenPipeError):
+        os.write(program.stdin.fileno(), b"read\n")
+    answer = next_line(program)
+    assert answer == RIGHT, answer
+
+
 def test_a_child_gets_no_number_of_one_that_a_restored_state_lacks(rig):
     parent = rig.start([sys.executable, "-c", FORKER], reserve="16M", limit="32M")
     assert next_line(parent) == "ready"

@@ -118,3 +118,36 @@ def test_in_a_pipe_while_their_mapping_changes(cluster, change, undo):
     result = execute(sender, check=False)
     assert result.returncode != -signal.SIGALRM, "the sender hung"
     assert (result.returncode, result.stderr) == (0, "")
+
+
+# Puts a page that it has only read into a pipe, writes other memory, changes the page, and prints what the pipe has.
+LATE_WRITER = """
+import ctypes, mmap, os, random
+libc = ctypes.CDLL(None)
+block, other = (mmap.mmap(-1, size, mmap.MAP_PRIVATE) for size in (4 << 20, 16 << 20))
+start = ctypes.addressof(ctypes.c_char.from_buffer(block))
+def push_out():
+    for _round in range(20):
+        for offset in random.Random(_round).sample(range(0, len(other), 4096), 2048):
+            other[offset] = 1
+        mapped = ctypes.c_ubyte()
+        assert libc.mincore(ctypes.c_void_p(start), 4096, ctypes.byref(mapped)) == 0
+        if not mapped.value & 1:
+            return
+block[:3] = b"old"
+push_out()
+assert block[:3] == b"old"
+reader, writer = os.pipe()
+assert libc.vmsplice(writer, (ctypes.c_size_t * 2)(start, 4096), 1, 0) == 4096
+push_out()
+block[:3] = b"new"
+print(os.read(reader, 3).decode())
+"""
+
+
+@pytest.mark.known_bug("spliced-page-misses-a-write", shows="the pipe has the old contents", depends_on_timing=True)
+def test_an_unchanged_page_in_a_pipe_takes_a_later_write_with_it(cluster):
+    argv = [sys.executable, "-c", LATE_WRITER]
+    assert execute(argv).stdout == "new\n"
+    sent = cluster.run(argv, limit="4M", attach="at-once").stdout.strip()
+    assert sent == "new", f"the pipe has the {sent} contents"
