@@ -175,7 +175,7 @@ MaybeFailure Evictor::join_daemon() {
 }
 
 MaybeFailure Evictor::map_channel() {
-  const long address = sys_mmap(0, sizeof *channel_, kReadWrite, MAP_SHARED | MAP_NORESERVE, ready_.channel);
+  const long address = map_own(sizeof *channel_, kReadWrite, MAP_SHARED | MAP_NORESERVE, ready_.channel);
   if (address < 0) return kernel_failure("map the channel", address);
   sys(SYS_madvise, address, sizeof *channel_, MADV_DONTFORK);
   sys(SYS_madvise, address, sizeof *channel_, MADV_DONTDUMP);

@@ -27,6 +27,10 @@ inline bool holds_zeros(uintptr_t address) {
   return page[0] == std::byte{0} && std::memcmp(page, page + 1, kPageBytes - 1) == 0;
 }
 
+// In a run. The library alone maps only when it is called, and a sanitizer may shut off the window's
+// surroundings.
+inline constinit bool avoids_holes = false;
+
 // Every mapping that the library makes for itself. The kernel would choose a hole that the program has left,
 // and may be about to fill with MAP_FIXED. So they lie just below the window, unless there is no room.
 inline long map_own(size_t bytes, int protection, int flags, int fd = -1) {
@@ -35,7 +39,7 @@ inline long map_own(size_t bytes, int protection, int flags, int fd = -1) {
   constexpr size_t kTries = 16;
   static constinit std::atomic<size_t> passed = 0;
   const uintptr_t at_random = page_start(reinterpret_cast<uintptr_t>(&passed));
-  for (size_t tries = 0; tries < kTries && bytes <= kMostBytes; ++tries) {
+  for (size_t tries = 0; avoids_holes && tries < kTries && bytes <= kMostBytes; ++tries) {
     const uintptr_t place =
         kFirstPlace + ((at_random + passed.fetch_add(bytes_of(pages_for(bytes)))) % kMostBytes);
     // A hint, since a program's filter may forbid MAP_FIXED_NOREPLACE.

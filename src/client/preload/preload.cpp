@@ -9,6 +9,7 @@
 
 #include "base/linux.h"
 #include "client/os/libc_names.h"
+#include "client/os/pages.h"
 #include "client/os/site_list.h"
 #include "client/preload/code_layout.h"
 #include "client/preload/early_memory.h"
@@ -306,6 +307,7 @@ MaybeFailure replace_functions(bool& missed_any) {
     give_up("the preload library works only under `farfence run`: FARFENCE_RUN is missing or damaged");
 
   runs_invitation = *invitation;
+  avoids_holes = true;
   tie_to_run(runs_invitation);
   prepare_for_exec(runs_invitation, run_entry, path_of_object(&kTopPadBytes));
   own_attachment = &make_attachment();

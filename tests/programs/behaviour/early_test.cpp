@@ -59,6 +59,12 @@ Bytes make_hole(size_t bytes) {
   return hole;
 }
 
+bool is_vacant(Bytes range) {
+  const int flags = MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE;
+  return mmap(range.data(), range.size(), PROT_NONE, flags, -1, 0) != MAP_FAILED &&
+         munmap(range.data(), range.size()) == 0;
+}
+
 bool is_locked(Bytes range) { return msync(range.data(), range.size(), MS_INVALIDATE) < 0 && errno == EBUSY; }
 
 // For the file's first page. It is unmapped afterwards.
@@ -234,6 +240,26 @@ TEST_F(Small, SoDoesASegmentThatHasReplacedAnEarlyMapping) {
   ASSERT_EQ(shmat(segment, place.data(), SHM_REMAP), place.data());
   *static_cast<volatile char*>(mremap(place.data(), kPage, 2 * kPage, MREMAP_MAYMOVE)) = 7;
   EXPECT_EQ(*static_cast<const volatile char*>(elsewhere), 7);
+}
+
+TEST_F(Small, AFixedMappingThatMakesItAttachReplacesNothingOfTheLibrarys) {
+  const Bytes hole = make_hole(24 * kMiB);
+  ASSERT_EQ(
+      mmap(hole.data(), hole.size(), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0),
+      hole.data());
+  expect_far(map(kLarge));
+  EXPECT_EQ(std::ranges::count(hole, std::byte{0}), hole.size());
+}
+
+TEST_F(Small, ItsHolesStayEmptyAsItAttachesAndForks) {
+  std::array<Bytes, 256> holes;  // The pages take every small gap that the loader has left.
+  for (Bytes& hole : holes) hole = map_shared(&hole == &holes.back() ? 1024 * kMiB : kPage);
+  for (const Bytes hole : holes) unmap(hole);
+  expect_far(map(kLarge));
+  EXPECT_TRUE(std::ranges::all_of(holes, is_vacant));
+  const pid_t child = fork();
+  if (child == 0) _exit(std::ranges::all_of(holes, is_vacant) ? 0 : 1);
+  EXPECT_EQ(status_of(child), 0);
 }
 
 TEST_F(Small, FarMemoryMovesIntoAHole) {
