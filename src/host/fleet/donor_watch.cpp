@@ -99,7 +99,6 @@ void DonorWatch::on_heartbeat(DonorIndex index, const wire::DonorInfo& info, uin
 
   Donor& donor = donors_[index];
   signals_[index].round_trip = donor.pulse.round_trip();
-  signals_[index].last_round_trip = donor.pulse.last_round_trip();
   signals_[index].least_round_trip = donor.pulse.least_round_trip();
   signals_[index].suspected = false;
   if (view.up()) donor.absences.on_return(now);

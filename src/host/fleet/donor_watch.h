@@ -37,7 +37,6 @@ class DonorWatch final : private Trials::Surroundings {
     return 2 * static_cast<int>(std::bit_width(distance)) + int{suspected(donor)};
   }
   [[nodiscard]] Duration round_trip(DonorIndex donor) const { return signals_[donor].round_trip; }
-  [[nodiscard]] Duration last_round_trip(DonorIndex donor) const { return signals_[donor].last_round_trip; }
   [[nodiscard]] Duration least_round_trip(DonorIndex donor) const { return signals_[donor].least_round_trip; }
 
   // It has served a forged page, so all this host's copies there are to be read back.
@@ -77,7 +76,6 @@ class DonorWatch final : private Trials::Surroundings {
   struct Signals {
     std::atomic<bool> suspected = false;
     std::atomic<Duration> round_trip{};
-    std::atomic<Duration> last_round_trip{};
     std::atomic<Duration> least_round_trip{};
   };
 

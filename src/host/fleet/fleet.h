@@ -96,7 +96,6 @@ class Fleet {
   // doubling of a long round trip, and by less with suspicion. It stays below 256.
   [[nodiscard]] int reluctance_to_read(DonorIndex donor) const { return watch.reluctance_to_read(donor); }
   [[nodiscard]] Duration round_trip(DonorIndex donor) const { return watch.round_trip(donor); }
-  [[nodiscard]] Duration last_round_trip(DonorIndex donor) const { return watch.last_round_trip(donor); }
   [[nodiscard]] Duration least_round_trip(DonorIndex donor) const { return watch.least_round_trip(donor); }
 
   void count_committed(int64_t change) {

@@ -18,8 +18,6 @@ class Pulse {
  public:
   [[nodiscard]] Instant due() const { return due_; }
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
-  // Of the last heartbeat that was timed.
-  [[nodiscard]] Duration last_round_trip() const { return last_round_trip_; }
   // Without queues. It rises slowly, in case the path has changed.
   [[nodiscard]] Duration least_round_trip() const { return least_round_trip_.value_or(round_trip_); }
   // When the last heartbeat that was answered left.
@@ -67,7 +65,8 @@ class Pulse {
   bool on_answer(uint64_t id, Instant now, Duration rest) {
     const auto sent = std::ranges::find(in_flight_, id, &Sent::id);
     if (sent == in_flight_.end()) return false;
-    if (sent->at >= measured_at_) measure(now - sent->at, now);
+    if (sent->at >= answered_at_) measure(now - sent->at, now);
+    answered_at_ = now;
     confirmed_at_ = sent->at;
     in_flight_.erase(in_flight_.begin(), sent + 1);
     unanswered_ = 0;
@@ -108,8 +107,6 @@ class Pulse {
   // Every timeout grows with the round trip, so a pause must not pass for a slow link. The heartbeats that
   // queued up in it make one sample. That counts only if the next, which follows soon, is slow too.
   void measure(Duration sample, Instant now) {
-    measured_at_ = now;
-    last_round_trip_ = sample;
     allow_for(sample, now);
     least_round_trip_ = std::min(sample, least_round_trip_.value_or(sample) * 129 / 128);
     const Duration credible = 4 * round_trip_ + 1ms;
@@ -121,10 +118,9 @@ class Pulse {
   unsigned unanswered_ = 0;
   Instant unanswered_since_{};
   Instant confirmed_at_{};
-  Instant measured_at_{};
+  Instant answered_at_{};
   Instant due_{};
   Duration round_trip_ = 100us;
-  Duration last_round_trip_{};
   Duration allowance_{};
   Instant allowed_until_{};
   std::optional<Duration> least_round_trip_;

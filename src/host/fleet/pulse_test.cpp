@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <map>
-
 namespace farfence::host {
 namespace {
 
@@ -22,18 +20,6 @@ class PulseTest : public testing::Test {
     }
     now_ = end;
     for (uint64_t id = first; id <= last_id_; ++id) ASSERT_TRUE(pulse_.on_answer(id, now_ += 1us, kRest));
-  }
-
-  // Each heartbeat takes that long, so several are under way at once. Other requests keep timing out.
-  void delay_each_by(Duration delay, Duration time) {
-    std::map<Instant, uint64_t> answers;
-    for (const Instant end = now_ + time; now_ < end; now_ += 100us) {
-      if (auto answer = answers.extract(now_)) pulse_.on_answer(answer.mapped(), now_, kRest);
-      pulse_.hurry(now_);
-      if (now_ < pulse_.due()) continue;
-      pulse_.on_sent(++last_id_, now_);
-      answers.emplace(now_ + delay, last_id_);
-    }
   }
 
   Pulse pulse_;
@@ -82,17 +68,6 @@ TEST_F(PulseTest, AfterAnOutageTheNextIsSeenAsSoonAsEver) {
 TEST_F(PulseTest, ASlowLinkIsSoonLearnt) {
   for (const Instant end = now_ + 1s; pulse_.due() < end;) answer_after(30ms);
   EXPECT_GT(pulse_.round_trip(), 15ms);
-}
-
-TEST_F(PulseTest, ADelayIsLearntThoughHeartbeatsOverlap) {
-  for (const Duration delay : {30ms, 250ms, 450ms}) {
-    pulse_ = {};
-    delay_each_by(delay, 2 * delay);
-    EXPECT_EQ(pulse_.last_round_trip(), delay);
-    pulse_ = {};
-    delay_each_by(delay, 30 * delay);
-    EXPECT_GT(pulse_.round_trip(), delay / 2);
-  }
 }
 
 }  // namespace

@@ -36,15 +36,14 @@ class FlowWindow {
   }
 
   struct Delay {
-    Duration queued{};           // How long a reply and its request waited on the network.
-    Duration round_trip{};       // Of its donor's heartbeats.
-    Duration last_round_trip{};  // Of the last of them.
+    Duration queued{};      // How long a reply and its request waited on the network.
+    Duration round_trip{};  // Of its donor's heartbeats.
   };
 
   // With the pages in flight before and after it.
   void on_reply(size_t before, size_t after, Delay delay, Instant now) {
     if (delay.queued < kLongQueue) prompt_at_ = now;
-    const size_t kept = is_from_late_donor(delay, now) ? kEnoughToWork : 0;
+    const size_t kept = kept_for_late_donor(delay, now);
     if (delay.queued >= kLongQueue) back_off(delay.queued, kept, now);
     if (!uses_it(before)) return;
     used_at_ = now;
@@ -56,7 +55,6 @@ class FlowWindow {
 
  private:
   static constexpr Duration kLongQueue = 8ms;
-  static constexpr Duration kLongRoundTrip = 100ms;
   static constexpr Duration kKeptFor = 100ms;
   static constexpr size_t kEnoughToWork = 3 * wire::kMaxPagesPerMessage;
 
@@ -65,15 +63,17 @@ class FlowWindow {
   }
   [[nodiscard]] bool uses_it(size_t in_flight) const { return 2 * in_flight >= pages(); }
 
-  // Pages for one late donor soon fill the window, so closing it would hold up those for all the others. Nor
-  // would it help: once heartbeats have met the delay, Pulse waits for eight of their round trips. It takes
-  // about ten heartbeats to learn a round trip, which is seconds if they are long. So then one is enough.
-  [[nodiscard]] bool is_from_late_donor(Delay delay, Instant now) const {
+  // Pages for one late donor soon fill the window, so closing it would hold up those for all the others.
+  [[nodiscard]] size_t kept_for_late_donor(Delay delay, Instant now) const {
     const bool others_are_prompt = now - prompt_at_ < 2 * delay.queued;
-    const bool heartbeats_met_it =
-        delay.queued < 4 * delay.round_trip ||
-        (delay.last_round_trip >= kLongRoundTrip && delay.queued < 2 * delay.last_round_trip);
-    return delay.queued >= kLongQueue && others_are_prompt && heartbeats_met_it;
+    if (delay.queued < kLongQueue || !others_are_prompt) return 0;
+    // Once heartbeats have met the delay, Pulse waits for eight of their round trips.
+    if (delay.queued < 4 * delay.round_trip) return kEnoughToWork;
+    // They may never, and behind a closed window an access waits for several times the delay. Our own queue
+    // can reach 100 ms too, so this rises by degrees.
+    constexpr Duration kBearable = 80ms;
+    constexpr Duration kForEachPage = 4ms;
+    return std::min<size_t>(std::max(delay.queued - kBearable, {}) / kForEachPage, kEnoughToWork);
   }
 
   void halve(size_t kept) { earned_ = std::max(earned_ / 2, std::min(earned_, kept)); }

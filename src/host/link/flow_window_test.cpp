@@ -134,21 +134,17 @@ TEST(FlowWindow, StaysOpenBesideOneLateDonor) {
     EXPECT_GE(window_beside({delay, delay}, {}), 45) << delay.count() << " ms";
 }
 
-TEST(FlowWindow, OneHeartbeatIsEnoughToExcuseOnlyALongDelay) {
-  for (const auto delay : {100ms, 250ms, 500ms}) {
-    EXPECT_GE(window_beside({delay, 100us, delay}, {}), 45) << delay.count() << " ms";
-    EXPECT_LE(window_beside({3 * delay, 100us, delay}, {}), 15) << delay.count() << " ms";
-    EXPECT_LE(window_beside({delay, 100us, delay}, {delay, 100us, delay}), 15) << delay.count() << " ms";
-  }
-  for (const auto delay : {10ms, 30ms, 60ms})
-    EXPECT_LE(window_beside({delay, 100us, delay}, {}), 15) << delay.count() << " ms";
+TEST(FlowWindow, OpensWithALongDelayAtOneDonorWhateverHeartbeatsSay) {
+  EXPECT_GE(window_beside({140ms, 100us}, {}), 15);
+  for (const auto delay : {250ms, 500ms})
+    EXPECT_GE(window_beside({delay, 100us}, {}), 45) << delay.count() << " ms";
 }
 
-TEST(FlowWindow, ClosesIfAllDonorsAreLateOrHeartbeatsHaveYetToMeetTheDelay) {
-  for (const auto delay : {10ms, 30ms, 100ms, 250ms, 500ms}) {
+TEST(FlowWindow, ClosesIfAllDonorsAreLateOrHeartbeatsHaveYetToMeetAShortDelay) {
+  for (const auto delay : {10ms, 30ms, 100ms, 250ms, 500ms})
     EXPECT_LE(window_beside({delay, delay}, {delay, delay}), 15) << delay.count() << " ms";
+  for (const auto delay : {10ms, 30ms, 100ms})
     EXPECT_LE(window_beside({delay, 100us}, {}), 15) << delay.count() << " ms";
-  }
 }
 
 }  // namespace

@@ -261,10 +261,9 @@ void Outbox::on_reply(const Lane& lane, wire::Reader reader, Instant now) {
       settle(item.tag);
     }
   }
-  const FlowWindow::Delay delay{.queued = std::chrono::round<Duration>(lane.reply_times.queued),
-                                .round_trip = context_.fleet.round_trip(header.id),
-                                .last_round_trip = context_.fleet.last_round_trip(header.id)};
-  window_.on_reply(were_in_flight, in_flight_, delay, now);
+  window_.on_reply(
+      were_in_flight, in_flight_,
+      {std::chrono::round<Duration>(lane.reply_times.queued), context_.fleet.round_trip(header.id)}, now);
 }
 
 }  // namespace farfence::host
