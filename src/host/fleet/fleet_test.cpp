@@ -1,5 +1,6 @@
 #include "host/fleet/fleet.h"
 
+#include <deque>
 #include <thread>
 
 #include "host/fleet/test_fleet.h"
@@ -62,6 +63,27 @@ TEST_F(FleetTest, ADonorThatHasTheFleetsWholeQueueIsNotGoneAround) {
   for (Duration& queue = donors_[0].queue; queue < 400ms; queue += 10ms)
     ASSERT_FALSE(comes_to_pass(is_shunned, 200ms)) << queue.count();
   EXPECT_FALSE(comes_to_pass(is_shunned, 20s));
+}
+
+// Heartbeats pass that queue, so each write is repeated several times before its answer comes.
+TEST_F(FleetTest, ADonorThatIsBehindWithItsWritesIsNotSaidToLoseThem) {
+  for (const Duration queue : {100ms, 200ms, 400ms}) {
+    donors_[0].bulk_queue = queue;
+    run_for(1s);
+    std::deque<Sendings> writes;
+    for (const Instant start = now_; now_ < start + 10s; run_for(5ms)) {
+      writes.emplace_back().add(now_);
+      if (std::erase_if(writes, [&](const Sendings& write) { return now_ >= write.first + queue; }) != 0)
+        fleet_.note_work(0);
+      for (Sendings& write : writes) {
+        if (now_ < write.last + resend_write_again_after(write.last - write.first, {})) continue;
+        fleet_.note_unanswered(0, write);
+        write.add(now_);
+      }
+      // Until its first answer, it may as well be firewalled.
+      ASSERT_TRUE(fleet_.view()[0].sound() || now_ < start + 2s) << queue.count();
+    }
+  }
 }
 
 TEST_F(FleetTest, ADonorWhoseSlowLinkOthersKeepFullIsCalledSlowAndNotDeaf) {

@@ -52,9 +52,9 @@ void Trials::reset(DonorIndex donor) {
 void Trials::note_unanswered(DonorIndex donor, Sendings& sendings) {
   Signals& signals = signals_[donor];
   if (sendings.count > 1) signals.lost_repeat = true;
-  const Instant passed_at = signals.passed_at;
-  if (passed_at <= sendings.first) return;
-  sendings.overtaken_at = std::min(sendings.overtaken_at, passed_at);
+  const Instant trial_began = signals.passed_from;
+  if (trial_began <= sendings.first) return;
+  sendings.overtaken_at = std::min(sendings.overtaken_at, trial_began);
   if (sendings.count >= kSendingsForLapse && sendings.overtaken_at < sendings.last) signals.belied = true;
 }
 
@@ -79,7 +79,7 @@ Instant Trials::tick(DonorIndex index, Instant now) {
   DonorTrial& trial = *donor.trial;
   // Trials are not paced, so a sound donor's must end early. Nearly all end with the first lap.
   if (trial.own.tally().quick != 0 && trial.failures == 0 && !view.avoided()) {
-    signals_[index].passed_at = now;
+    signals_[index].passed_from = trial.began;
     acquit(index, now);
   } else if (trial.own.tally().laps() >= kMostLaps || now >= trial.round_began + kRound) {
     judge(index, trial, now);

@@ -83,8 +83,8 @@ class Trials {
     std::atomic<bool> overdue = false;
     std::atomic<bool> worked = false;  // In this round of its trial.
     std::atomic<bool> lost_repeat = false;
-    std::atomic<bool> belied = false;  // The same work was lost before and after it passed a trial.
-    std::atomic<Instant> passed_at{};
+    std::atomic<bool> belied = false;    // The same work was lost before and after it passed a trial.
+    std::atomic<Instant> passed_from{};  // When the last trial that it passed began.
   };
 
   void judge_work(DonorIndex index, Instant now);

@@ -42,7 +42,7 @@ struct Sendings {
   unsigned count = 0;
   Instant first{};
   Instant last{};
-  Instant overtaken_at = kNever;  // When a donor passed a trial, and had yet to answer this.
+  Instant overtaken_at = kNever;  // When a trial began that its donor passed before answering this.
 
   void add(Instant now) {
     if (count++ == 0) first = now;
