@@ -67,6 +67,7 @@ class OpenRun final : public CacheRun {
                     .promised = run_.promised(),
                     .headroom = run_.stated_headroom,
                     .limit = run_.stated_limit,
+                    .turn = run_.reservations_turn,
                     .latency = run_.latency(),
                     .standing = run_.standing > 0};
     uint64_t largest = 0;

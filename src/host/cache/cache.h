@@ -101,6 +101,7 @@ class CacheRun {
     uint64_t headroom_wanted = 0;  // Of that, by its children and pins now.
     uint64_t limit = kUnlimited;
     uint64_t processes = 0;
+    uint64_t turn = 0;      // Lower for a reservation that was made earlier.
     bool scanning = false;  // Its largest process is.
     bool latency = false;
     bool standing = false;

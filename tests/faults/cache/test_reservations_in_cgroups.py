@@ -27,6 +27,18 @@ def test_status_shows_a_reservation_that_no_longer_fits_beside_another(make_cgro
     assert holds_within(5, lambda: "RESERVATION_SHORT" in problems(rig)), "one is short, but status does not say so"
 
 
+def test_the_older_one_stays_though_it_is_not_yet_filled(make_cgroup, make_rig):
+    rig, cgroup = make_rig(cache="384M"), make_cgroup(256)
+    older = Actor(rig, "older", "fill 1", cgroup=cgroup, reserve="80M", attach="at-once")
+    Actor(rig, "younger", "fill 40", cgroup=cgroup, reserve="80M", attach="at-once")
+    cgroup.limit(144)
+    wait_until(lambda: "RESERVATION_SHORT" in problems(rig))
+    short = [each["what"] for each in rig.status()["problems"] if each["code"] == "RESERVATION_SHORT"]
+    assert "younger" in str(short) and "older" not in str(short)
+    older.do("fill 80")
+    assert_comes_to(older.mib, 80)
+
+
 def test_a_reservation_is_kept_from_a_run_that_enters_the_cgroup_later(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="384M"), make_cgroup(160)
     service = Actor(rig, "service", "fill 49", SERVE, cgroup=cgroup, reserve="48M")

@@ -134,6 +134,7 @@ struct RunEntry {
   uint64_t reservation = 0;  // Above `granted` while frames are being gathered.
   uint64_t owed = 0;         // It needs no admission for this much, and gets it whenever there is room.
   uint64_t escrow = 0;       // Set aside for the reservation, in use or not.
+  uint64_t reservations_turn = 0;
   Instant last_gathered;
   bool overdue = false;  // It is gathering, and has found no frames but those of services.
   std::string refusal;

@@ -96,6 +96,7 @@ class Ledger {
   void replan();
 
   uint64_t frames_;
+  uint64_t last_turn_ = 0;
   int64_t free_;
   RunningClock clock_;
   Instant now_;  // As last told, less the daemon's own pauses.

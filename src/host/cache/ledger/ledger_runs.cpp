@@ -215,6 +215,7 @@ void Ledger::release_holds(const std::function<bool(const RunEntry&)>& wanted) {
 }
 
 void Ledger::set_reservation(RunEntry& run, uint64_t reservation) {
+  if (run.reservation == 0) run.reservations_turn = ++last_turn_;
   run.reservation = reservation;
   run.granted = std::min(run.granted, reservation);
   choose_owner(run);

@@ -22,13 +22,18 @@ uint64_t in_hand(const Holding& holding) {
 }
 
 // A reservation that was granted elsewhere, or when there was more room, may not fit. What was kept before
-// goes first. Among equals, as after a restart, the one that is fuller goes first.
+// goes first: configured reservations, and then the others from the oldest. Among the rest, and after a
+// restart, the one that is fuller goes first.
 std::vector<uint64_t> keep_reservations(const CgroupLook& look, uint64_t room_to_keep,
                                         uint64_t room_to_grant) {
   std::vector<size_t> in_turn(look.holdings.size());
   std::iota(in_turn.begin(), in_turn.end(), 0);
-  std::ranges::stable_sort(in_turn, std::greater(), [&](size_t i) {
-    return static_cast<double>(look.holdings[i].held) / static_cast<double>(look.holdings[i].reserved + 1);
+  std::ranges::stable_sort(in_turn, {}, [&](size_t i) {
+    const Holding& holding = look.holdings[i];
+    const bool was_kept = look.kept_before[i] != 0 && look.kept_before[i] != kUnlimited;
+    const uint64_t turn = holding.standing ? 0 : holding.turn;
+    return std::pair(was_kept ? turn : kUnlimited,
+                     -static_cast<double>(holding.held) / static_cast<double>(holding.reserved + 1));
   });
   std::vector<uint64_t> kept(in_turn.size());
   uint64_t total = 0;

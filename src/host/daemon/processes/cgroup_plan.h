@@ -17,7 +17,8 @@ struct CgroupLook {
   uint64_t limit = 0;
   uint64_t used = 0;  // By all that the kernel cannot reclaim.
   std::vector<CacheRun::Holding> holdings;
-  std::vector<uint64_t> kept_before;  // For each: as in the last plan, or 0 for a newcomer.
+  // For each: as in the last plan, 0 for a newcomer, or kUnlimited after a restart.
+  std::vector<uint64_t> kept_before;
 };
 
 struct CgroupPlan {

@@ -89,6 +89,20 @@ TEST(PlanCgroup, WhatWasKeptGoesBeforeANewcomerAndBeforeARaise) {
   }
 }
 
+TEST(PlanCgroup, OfThoseThatStopFittingTheConfiguredOrElseTheOlderStays) {
+  const auto is_kept_beside_a_full_one = [](uint64_t turn, bool standing, uint64_t before) {
+    const CgroupPlan plan = plan_for({{.held = 25'000, .reserved = 25'000, .turn = 2},
+                                      {.held = 100, .reserved = 25'000, .turn = turn, .standing = standing}},
+                                     20'000, {before, before});
+    EXPECT_NE(plan.rooms[0].is_short, plan.rooms[1].is_short);
+    return !plan.rooms[1].is_short;
+  };
+  EXPECT_TRUE(is_kept_beside_a_full_one(1, false, 25'000));
+  EXPECT_FALSE(is_kept_beside_a_full_one(3, false, 25'000));
+  EXPECT_TRUE(is_kept_beside_a_full_one(3, true, 25'000));
+  EXPECT_FALSE(is_kept_beside_a_full_one(1, false, kUnlimited)) << "a restart has moved a reservation";
+}
+
 TEST(PlanCgroup, AReservationMustFitBesideLocalMemory) {
   EXPECT_FALSE(plan_for({{.reserved = 50'000}}, 5000).rooms[0].is_short);
   EXPECT_LT(plan_for({{.reserved = 50'000}}, 15'000).rooms[0].now, kRoom - 15'000);
