@@ -48,6 +48,10 @@ std::optional<Refusal> Commitment::judge(Budget& budget, Instant now) {
     if (fleet_.balancer.has_moves_under_way() && now - *refused_at_ < kWaitForMoves) return std::nullopt;
     informed_ = inform(patient, now);
     if (!informed_) return std::nullopt;
+    if (claim_.has_gained_room()) {
+      patient_since_ = now;
+      standstill_.end();
+    }
   }
   const auto placed = close_abandoned(budget) ? place_missing(budget, now) : std::nullopt;
   if (!placed) return std::nullopt;
@@ -70,10 +74,6 @@ std::optional<Refusal> Commitment::judge(Budget& budget, Instant now) {
       if (do_without_third(is_final)) return std::nullopt;
       if (is_final) return refusal;
       if (is_owed) claim_.ask_for_room(fleet_.wants);
-      if (claim_.has_gained_room()) {
-        patient_since_ = now;
-        standstill_.end();
-      }
     }
     refused_at_ = informed_ && is_owed && !widened ? now + kRestWhileDonorsGrow : now;
     informed_ = widened;
