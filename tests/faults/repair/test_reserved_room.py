@@ -5,7 +5,8 @@ import sys
 
 import pytest
 
-from actors import Service
+from actors import Actor, Service
+from fleets import lose
 from local_cluster import MiB, execute
 from repair.test_room_for_repair import await_down
 from runs import ask, next_line
@@ -92,6 +93,42 @@ def test_third_copies_give_way_to_reserved_room(make_rig, step):
                  rig.entry(status, "donor1").get("committed_bytes", 0) >= 240 * MiB)
     assert isinstance(service.ask(step), int), "it was refused its reserved room"
     other.do("read 0 16")
+
+
+def test_they_go_on_giving_way_for_as_long_as_it_takes(make_rig):
+    """Their host is so far away that this takes longer than an allocation waits in vain."""
+    rig = make_rig(donors=7, donor_mib=8192, domains="abcdxxx", hosts=2, unbacked=True)
+    service = Service(rig, "service", "map 768", reserve_room="3328M", limit="4M")
+    Service(rig, "other", "fill 7680 1024", copies=3, limit="4M", host=1)
+    rig.cli("drain", "donor3")
+    rig.kill("donor0")
+    rig.wait_for(lambda status: status["single_copy_bytes"] == status["missing_third_bytes"] == 0 and
+                 rig.entry(status, "donor1").get("committed_bytes", 0) >= 7680 * MiB)
+    rig.kill("host1")
+    rig.configure("host1", inject_latency="30ms")
+    rig.start_node("host1")
+    rig.await_health()
+    assert isinstance(service.ask("map 2432"), int), "it was refused its reserved room"
+
+
+def test_reserved_room_outlasts_the_arrival_of_a_small_third_donor(make_rig):
+    rig = make_rig(donors=2, donor_mib=256, unbacked=True)
+    service = Service(rig, "service", "take 4", reserve_room="80M", limit="4M")
+    Service(rig, "other", "take 100", limit="4M")
+    rig.add_donor(64)
+    rig.await_health()
+    assert isinstance(service.ask("take 64"), int), "it was refused its reserved room"
+
+
+def test_copies_move_if_reserved_room_is_left_in_one_rack(make_rig):
+    rig = make_rig(donors=6, donor_mib=512, domains="aabbcc", hosts=2)
+    service = Actor(rig, "service", "map 4", reserve_room="280M", limit="4M", attach="at-once")
+    Actor(rig, "job", "fill 720 1024", limit="4M", host=1)
+    for donor in "donor0", "donor2":
+        lose(rig, donor, host="host1")
+        rig.outlast_grace()
+        rig.await_two_copies()
+    assert isinstance(service.ask("map 272"), int), "it was refused its reserved room"
 
 
 @pytest.mark.at_once
