@@ -8,6 +8,6 @@
 
 **Fix.** The daemon and `--check-config` refuse a `state-dir` below a directory or link of another user's, or below a directory that all may write and that is not sticky. One that root has opened to a group is root's choice.
 `identity-dir` may still lie in a user's directory, as it does with `sudo farfence up --dir ~/ff`.
-Only the path as given and its final target are checked, so a chain of links through an open directory passes.
+At first only the path as given and its final target were checked. A model then led a chain of two links through a user's directory, so each link is now followed in turn.
 
-**Test.** `test_so_is_a_state_that_users_could_rename` in `tests/faults/hosts/test_hindered_starts.py`.
+**Tests.** `test_so_is_a_state_that_users_could_rename` and `test_so_is_a_state_that_is_reached_through_a_users_link` in `tests/faults/hosts/test_hindered_starts.py`.

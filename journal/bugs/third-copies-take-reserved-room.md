@@ -12,6 +12,6 @@ A fork was at first still refused. We guessed that it lost the room again, and m
 
 Keeping the room empty would need no wait. But it would leave third copies missing for a reservation that may never be used.
 
-**Cost.** That allocation waits while the copies are proved and freed, and is still refused if that takes over 4 s. The other run then lacks some third copies.
+**Cost.** That allocation waits while the copies are proved and freed, [for as long as that goes on](changed-fleet-voids-reserved-room.md). The other run then lacks some third copies.
 
 **Test.** `test_third_copies_give_way_to_reserved_room` in `tests/faults/repair/test_reserved_room.py`.

@@ -91,7 +91,7 @@ Options share_options() {
   return {
       {"reserve", Type::size, "Cache that no neighbour can take; 0 for none"},
       {"reserve-room", Type::size, "Far memory whose room on donors no neighbour can take; 0 for none"},
-      {"limit", Type::size, "The most cache to use; 0 for no limit"},
+      {"limit", Type::size, "The most that its share of the cache grows to; 0 for no limit"},
       {"headroom", Type::size, "Further cache for snapshots, pins and locks, which others use until then"},
       {"paging-rate", Type::rate, "The most to fetch, and the most to write back; 0 for no cap"},
       choice_of("class", "latency|batch", "Unless stated: latency with a reservation, and batch without"),

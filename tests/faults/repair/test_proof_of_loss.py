@@ -5,6 +5,7 @@ import time
 import pytest
 
 import store
+from fleets import holds_within
 from history import Kind
 from local_cluster import MiB, wait_until
 from losses import give_up_unknown_donors
@@ -38,6 +39,18 @@ def test_two_donors_swap_addresses_during_a_repair(make_rig):
     rig.resume("host0")
     assert not rig.await_two_copies()["lost_bytes"], "pages are called lost"
     rig.verify()
+
+
+@pytest.mark.known_bug("rebooted-donor-at-a-swapped-address-stays-down", shows="is listed twice",
+                       depends_on_timing=True)
+def test_a_donor_reboots_as_it_swaps_addresses_with_another(rig):
+    rig.kill("donor0", "donor1")
+    rig.configure("donor0", listen=rig.address("donor1"))
+    rig.configure("donor1", listen=rig.address("donor0"))
+    rig.start_node("donor0", empty=True)
+    rig.start_node("donor1")
+    rig.outlast_grace()
+    assert holds_within(5, lambda: len(rig.status()["donors"]) == len(rig.donors)), "a donor is listed twice"
 
 
 def test_a_host_that_kept_one_donor_hears_the_rescuers_last(make_rig):

@@ -111,6 +111,17 @@ def test_they_go_on_giving_way_for_as_long_as_it_takes(make_rig):
     assert isinstance(service.ask("map 2432"), int), "it was refused its reserved room"
 
 
+@pytest.mark.known_bug("fork-without-thirds-makes-no-room", shows="it was refused", depends_on_timing=True)
+def test_they_give_way_to_a_fork_that_has_no_third_copies_itself(make_rig):
+    rig = make_rig(donors=5, donor_mib=[1536, 2048, 3072, 1024, 1024], domains="abcdd", hosts=2, unbacked=True)
+    service = Actor(rig, "service", reserve_room="584M", copies=3, limit="1M", attach="at-once")
+    Service(rig, "other", "hoard", copies=3, limit="1M", host=1)
+    for donor in "donor4", "donor2":
+        lose(rig, donor, host="host1")
+        rig.await_two_copies()
+    assert isinstance(service.ask("fill 280 1024; child"), int), "it was refused its reserved room"
+
+
 def test_reserved_room_outlasts_the_arrival_of_a_small_third_donor(make_rig):
     rig = make_rig(donors=2, donor_mib=256, unbacked=True)
     service = Service(rig, "service", "take 4", reserve_room="80M", limit="4M")
