@@ -76,6 +76,16 @@ def test_many_threads_write_beside_a_donor_that_stays_late(own_network, make_clu
     assert_no_stall(services, 8)
 
 
+@pytest.mark.known_bug("round-trip-is-never-learnt", shows="its round trip is given as", depends_on_timing=True)
+def test_a_host_learns_the_round_trip_of_a_donor_that_stays_late(own_network, make_cluster):
+    rig = make_cluster(TunnelledRig, donors=6, domains="abc" * 2, donor_mib=192, donor_mbit=1000, delay_us=20)
+    Actor(rig, "service", "fill 24", "thread 8; repeat; write-any; sleep 10000", reserve="8M", limit="8M", wait="sleep")
+    rig.shape(fullest(rig), delay_us=100_000)
+    time.sleep(6)
+    longest = max(donor["round_trip_seconds"] for host in rig.status()["hosts"] for donor in host["donors"])
+    assert longest > 0.1, f"its round trip is given as {longest} s"
+
+
 def test_a_rack_that_has_most_of_the_donors_stays_slow(make_rig):
     rig = make_rig(donors=5, domains="aaabc", cache="128M", link=None, latency=None)
     writers = start_writers(rig, 16) + start_writers(rig, 16)
