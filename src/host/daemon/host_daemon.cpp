@@ -154,7 +154,8 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   MemoryCgroups cgroups([&] { cgroups_bell.ring(); });
   cache.report_growth_to([&](int pid) { cgroups.note_growth(pid); });
   Admission admission(runs, processes, fleet.reservations, controller_bell, options.user_reserve_limit_bytes,
-                      std::bind_front(&MemoryCgroups::await_room, &cgroups));
+                      std::bind_front(&MemoryCgroups::await_room, &cgroups),
+                      std::bind_front(&MemoryCgroups::check, &cgroups));
   fleet.set_own_address(address);
   const auto watcher =
       keep_ticking("fleet", fleet_bell, (*port)->fd(), [&, announced = uint64_t{0}]() mutable {

@@ -60,6 +60,16 @@ def test_set_host_refuses_a_reservation_that_the_cgroup_cannot_hold(make_cgroup,
     assert terms_of(rig, "graph")[0] == 48, "it was granted more than the cgroup can hold"
 
 
+def test_or_cannot_hold_beside_its_local_memory(make_cgroup, make_rig):
+    rig, cgroup = make_rig(cache="384M", reservations="graph=32M"), make_cgroup(160)
+    assert ask(rig.spawn([ACTOR], preexec_fn=cgroup.enter), "fill 60") == "0"
+    Actor(rig, "graph", "fill 33", cgroup=cgroup)
+    assert "of local memory" in set_host(rig, "--reserve", "graph=110M", check=False).stderr
+    assert terms_of(rig, "graph")[0] == 32
+    set_host(rig, "--reserve", "graph=56M")
+    assert terms_of(rig, "graph")[0] == 56
+
+
 def test_a_reservation_that_does_not_fit_beside_local_memory_is_refused(make_cgroup, rig):
     cgroup = make_cgroup(96)
     assert ask(rig.spawn([ACTOR], preexec_fn=cgroup.enter), "fill 60") == "0"

@@ -316,6 +316,9 @@ Result<> Admission::revise_cache(Cache& cache, const Revision& revision) {
         !fits)
       return fail("'{}' is running, and {}", spec.name.view(), fits.error().reason);
   }
+  MemoryCgroups::Proposal proposal;
+  for (const auto& run : runs_.all()) proposal[cache_of(run)] = reserved_after(revised, run);
+  FARFENCE_TRY(check_cgroups_(proposal));
   FARFENCE_TRY(revision.save());
   if (growth != 0) cache.resize(options.bytes);
   runs_.configure(options.standing);
@@ -392,14 +395,19 @@ Admission::Verdict Admission::check(const Share& share, const Runs::Configured* 
   std::vector<PlacedReservation> others;
   for (const auto& run : runs_.all()) {
     CacheRun::Holding holding = run->cache->holding();
-    if (revised != nullptr && (holding.standing || revised->contains(run)))
-      holding.reserved = with_slack(
-          frames_in(revised->contains(run) ? revised->at(run) : runs_.spec_of(*run).reserve_bytes));
+    if (revised != nullptr) holding.reserved = reserved_after(*revised, run);
     if (run.get() != share.run && run.get() != share.predecessor && holding.reserved + holding.headroom != 0)
       others.push_back({chief_process(*run), holding.reserved + holding.headroom});
   }
   return check_fits_cgroups({share.pid, frames, share.spec.limit_bytes != 0}, others)
       .map_error(as(Refusal::reservation));
+}
+
+// In frames, with eviction's slack.
+uint64_t Admission::reserved_after(const Runs::Configured& revised, const std::shared_ptr<Run>& run) const {
+  if (revised.contains(run)) return with_slack(frames_in(revised.at(run)));
+  const CacheRun::Holding holding = run->cache->holding();
+  return holding.standing ? with_slack(frames_in(runs_.spec_of(*run).reserve_bytes)) : holding.reserved;
 }
 
 // The one whose cgroups must hold the reservation: its owner, if it has one.

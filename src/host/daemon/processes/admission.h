@@ -19,15 +19,19 @@ class Admission {
  public:
   // As MemoryCgroups::await_room.
   using AwaitCgroups = std::function<Result<>(const MemoryCgroups::Tenant&)>;
+  // As MemoryCgroups::check.
+  using CheckCgroups = std::function<Result<>(const MemoryCgroups::Proposal&)>;
 
   // `controller` is rung when the cache needs a tick.
   Admission(
       Runs& runs, RunProcesses& processes, Reservations& room, Bell& controller, uint64_t user_reserve_bytes,
-      AwaitCgroups await_cgroups = [](const MemoryCgroups::Tenant&) { return Result<>(); })
+      AwaitCgroups await_cgroups = [](const MemoryCgroups::Tenant&) { return Result<>(); },
+      CheckCgroups check_cgroups = [](const MemoryCgroups::Proposal&) { return Result<>(); })
       : runs_(runs),
         processes_(processes),
         room_(room),
         await_cgroups_(std::move(await_cgroups)),
+        check_cgroups_(std::move(check_cgroups)),
         controller_(controller),
         user_reserve_bytes_(user_reserve_bytes) {}
 
@@ -86,12 +90,15 @@ class Admission {
   };
   // For `run`, `set` and `set-host`. With the last, the configured reservations would be `revised`.
   [[nodiscard]] Verdict check(const Share& share, const Runs::Configured* revised = nullptr) const;
+  [[nodiscard]] uint64_t reserved_after(const Runs::Configured& revised,
+                                        const std::shared_ptr<Run>& run) const;
   [[nodiscard]] int chief_process(const Run& run) const;
 
   Runs& runs_;
   RunProcesses& processes_;
   Reservations& room_;
   const AwaitCgroups await_cgroups_;
+  const CheckCgroups check_cgroups_;
   Bell& controller_;
   const uint64_t user_reserve_bytes_;
   std::mutex revising_;

@@ -9,7 +9,6 @@
 #include "base/proc_files.h"
 #include "base/units.h"
 #include "host/cache/ledger/books.h"
-#include "host/daemon/processes/cgroup_plan.h"
 
 namespace farfence::host {
 namespace {
@@ -21,6 +20,7 @@ constexpr double kFastestBytesPerSecond = 2e9;
 // For neighbours to make room for a reservation.
 constexpr Duration kPatience = 2s;
 constexpr uint64_t kRoomOutOfSight = frames_in(64 << 20);
+constexpr const char* kJustStarting = "the host daemon is just starting; try again";
 
 // One bound stands for all the cgroups that are out of sight.
 bool is_hidden(const MemoryBound& bound) { return bound.path.empty(); }
@@ -74,6 +74,13 @@ std::map<std::filesystem::path, uint64_t> frames_by_cgroup(std::span<const Place
 
 uint64_t frames_left_under(const MemoryBound& bound) {
   return minus_or_zero(usable_frames(bound.bytes() / kPageBytes), frames_in(bound.unreclaimable_bytes()));
+}
+
+std::string does_not_fit(const MemoryBound& bound, uint64_t local_frames) {
+  return fmt::format(
+      "the reservation does not fit the program's cgroup {} beside its {} of local memory; lower it, or "
+      "raise that cgroup's limit",
+      bound.name(), format_size(local_frames * kPageBytes));
 }
 
 }  // namespace
@@ -156,7 +163,7 @@ std::optional<MemoryCgroups::Obstacle> MemoryCgroups::obstacle_to(const std::sha
   const auto is_of_run = [&](const auto& entry) { return entry.first.run.lock() == run; };
   for (auto& [path, group] : groups_) {
     if (std::ranges::none_of(group.rooms, is_of_run)) continue;
-    if (restoring_) return Obstacle{kUnlimited, "the host daemon is just starting; try again"};
+    if (restoring_) return Obstacle{kUnlimited, kJustStarting};
     group.due = {};
     confine_runs(clock_now());
     if (group.kept.contains(run) && group.awaited != 0) {
@@ -167,14 +174,33 @@ std::optional<MemoryCgroups::Obstacle> MemoryCgroups::obstacle_to(const std::sha
     }
     if (std::ranges::any_of(group.rooms,
                             [&](const auto& one) { return one.second.is_short && is_of_run(one); })) {
-      return Obstacle{
-          group.local,
-          fmt::format("the reservation does not fit the program's cgroup {} beside its {} of local "
-                      "memory; lower it, or raise that cgroup's limit",
-                      group.bound.name(), format_size(group.local * kPageBytes))};
+      return Obstacle{group.local, does_not_fit(group.bound, group.local)};
     }
   }
   return std::nullopt;
+}
+
+Result<> MemoryCgroups::check(const Proposal& proposal) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [path, group] : groups_) {
+    if (is_hidden(group.bound)) continue;
+    CgroupLook look = read_look(group);
+    std::vector<size_t> raised;
+    for (size_t i = 0; const auto& [occupant, room] : group.rooms) {
+      const auto run = occupant.run.lock();
+      if (proposal.contains(run) && (!occupant.part || occupant.part == run->ownership().owner)) {
+        CacheRun::Holding& holding = look.holdings[i];
+        holding.reserved = proposal.at(run);
+        if (holding.reserved > with_slack(holding.promised)) raised.push_back(i);
+      }
+      ++i;
+    }
+    if (!raised.empty() && restoring_) return fail("{}", kJustStarting);
+    const CgroupPlan plan = plan_cgroup(std::move(look));
+    if (std::ranges::any_of(raised, [&](size_t i) { return plan.rooms[i].is_short; }))
+      return fail("{}", does_not_fit(group.bound, plan.local));
+  }
+  return {};
 }
 
 void MemoryCgroups::note_growth(int pid) {
@@ -263,23 +289,29 @@ void MemoryCgroups::survey(const std::vector<Tenant>& tenants) {
   std::erase_if(groups_, [](const auto& entry) { return entry.second.rooms.empty(); });
 }
 
-void MemoryCgroups::look_at(Group& group, Instant now) const {
-  const CgroupAccount::Frames drawn_before = group.account->drawn();
-  const auto kept_before = std::exchange(group.kept, {});
+CgroupLook MemoryCgroups::read_look(const Group& group) {
   CgroupLook look;
   for (const auto& [occupant, room] : group.rooms) {
     const auto run = occupant.run.lock();
     look.holdings.push_back(run ? run->holding_of(occupant.part) : CacheRun::Holding());
-    look.kept_before.push_back(kept_before.contains(occupant.run) ? kept_before.at(occupant.run) : 0);
+    look.kept_before.push_back(group.kept.contains(occupant.run) ? group.kept.at(occupant.run) : 0);
   }
+  if (is_hidden(group.bound)) return look;
+  look.used = group.bound.unreclaimable_bytes() / kPageBytes;
+  look.limit = group.bound.bytes() / kPageBytes;
+  return look;
+}
+
+void MemoryCgroups::look_at(Group& group, Instant now) const {
+  const CgroupAccount::Frames drawn_before = group.account->drawn();
+  const CgroupLook look = read_look(group);
+  group.kept.clear();
   if (is_hidden(group.bound)) {
     auto holding = look.holdings.begin();
     for (auto& [occupant, room] : group.rooms) room = guess_room(*holding++);
     group.due = now + kSurveyEvery;
     return;
   }
-  look.used = group.bound.unreclaimable_bytes() / kPageBytes;
-  look.limit = group.bound.bytes() / kPageBytes;
   CgroupLook planned = look;
   for (CacheRun::Holding& holding : planned.holdings) {
     // Until it is taken over, its pages pass for local memory, and must not count twice.

@@ -13,6 +13,7 @@
 
 #include "base/memory_limit.h"
 #include "host/cache/cache.h"
+#include "host/daemon/processes/cgroup_plan.h"
 
 namespace farfence::host {
 
@@ -31,6 +32,10 @@ class MemoryCgroups {
   void take_in(const Tenant& tenant);
   // Blocks until its neighbours have left the memory for its run's new reservation. Fails if they do not.
   Result<> await_room(const Tenant& tenant);
+  // The reservations that some runs are to have, with eviction's slack.
+  using Proposal = std::map<std::shared_ptr<CacheRun>, uint64_t>;
+  // Fails if one that is raised would not be kept, beside its cgroups' local memory as that is now.
+  Result<> check(const Proposal& proposal);
   // A process that brings pages in must not go unseen in a cgroup that it has entered. Never waits.
   void note_growth(int pid);
   // Follows limits, memberships and local memory as they change, once every process has been taken over.
@@ -73,6 +78,7 @@ class MemoryCgroups {
   Group& group_of(const MemoryBound& bound);
   void survey(const std::vector<Tenant>& tenants);
   bool has_any_growing_moved();
+  static CgroupLook read_look(const Group& group);
   void look_at(Group& group, Instant now) const;
   void confine_runs(Instant now);
 
