@@ -48,6 +48,10 @@ std::optional<Refusal> Commitment::judge(Budget& budget, Instant now) {
     if (fleet_.balancer.has_moves_under_way() && now - *refused_at_ < kWaitForMoves) return std::nullopt;
     informed_ = inform(patient, now);
     if (!informed_) return std::nullopt;
+    if (claim_.has_gained_room()) {
+      patient_since_ = now;
+      standstill_.end();
+    }
   }
   const auto placed = close_abandoned(budget) ? place_missing(budget, now) : std::nullopt;
   if (!placed) return std::nullopt;

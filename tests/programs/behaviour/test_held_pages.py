@@ -118,3 +118,72 @@ def test_in_a_pipe_while_their_mapping_changes(cluster, change, undo):
     result = execute(sender, check=False)
     assert result.returncode != -signal.SIGALRM, "the sender hung"
     assert (result.returncode, result.stderr) == (0, "")
+
+
+# A pipe holds a page 256 times. Just as the page leaves, four more pipes get the same, and then it is read.
+BROADCASTER = """
+import ctypes, fcntl, mmap, os, signal, threading, time
+libc, pagemap = ctypes.CDLL(None), os.open("/proc/self/pagemap", os.O_RDONLY)
+page, other = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE), mmap.mmap(-1, 16 << 20, mmap.MAP_PRIVATE)
+start, others_start = (ctypes.addressof(ctypes.c_char.from_buffer(block)) for block in (page, other))
+def press():
+    while True:
+        ctypes.memset(others_start, 1, len(other))
+threading.Thread(target=press, daemon=True).start()
+pipes = [os.pipe() for _ in range(5)]
+for reader, _ in pipes:
+    fcntl.fcntl(reader, fcntl.F_SETPIPE_SZ, 1 << 20)
+end = time.monotonic() + 5
+while time.monotonic() < end:
+    signal.alarm(10)
+    page[0] = 1
+    assert libc.vmsplice(pipes[0][1], (ctypes.c_size_t * 512)(*[start, 1] * 256), 256, 0) == 256
+    while os.pread(pagemap, 8, start >> 9)[7] >> 7 and time.monotonic() < end:
+        pass
+    for _, writer in pipes[1:]:
+        assert libc.tee(pipes[0][0], writer, 256, 0) == 256
+    assert page[0] == 1
+    for reader, _ in pipes:
+        assert os.read(reader, 256) == bytes([1]) * 256
+os._exit(0)
+"""
+
+
+@pytest.mark.known_bug("page-in-a-thousand-pipes-hangs", shows="the sender hung", depends_on_timing=True)
+def test_in_a_thousand_places_just_as_it_leaves(cluster):
+    result = execute([*cluster.prefix(limit="8M", attach="at-once"), sys.executable, "-c", BROADCASTER], check=False)
+    assert result.returncode != -signal.SIGALRM, "the sender hung"
+    assert (result.returncode, result.stderr) == (0, "")
+
+
+# Puts a page that it has only read into a pipe, writes other memory, changes the page, and prints what the pipe has.
+LATE_WRITER = """
+import ctypes, mmap, os, random
+libc = ctypes.CDLL(None)
+block, other = (mmap.mmap(-1, size, mmap.MAP_PRIVATE) for size in (4 << 20, 16 << 20))
+start = ctypes.addressof(ctypes.c_char.from_buffer(block))
+def push_out():
+    for _round in range(20):
+        for offset in random.Random(_round).sample(range(0, len(other), 4096), 2048):
+            other[offset] = 1
+        mapped = ctypes.c_ubyte()
+        assert libc.mincore(ctypes.c_void_p(start), 4096, ctypes.byref(mapped)) == 0
+        if not mapped.value & 1:
+            return
+block[:3] = b"old"
+push_out()
+assert block[:3] == b"old"
+reader, writer = os.pipe()
+assert libc.vmsplice(writer, (ctypes.c_size_t * 2)(start, 4096), 1, 0) == 4096
+push_out()
+block[:3] = b"new"
+print(os.read(reader, 3).decode())
+"""
+
+
+@pytest.mark.known_bug("spliced-page-misses-a-write", shows="the pipe has the old contents", depends_on_timing=True)
+def test_an_unchanged_page_in_a_pipe_takes_a_later_write_with_it(cluster):
+    argv = [sys.executable, "-c", LATE_WRITER]
+    assert execute(argv).stdout == "new\n"
+    sent = cluster.run(argv, limit="4M", attach="at-once").stdout.strip()
+    assert sent == "new", f"the pipe has the {sent} contents"
