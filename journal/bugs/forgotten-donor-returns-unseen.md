@@ -1,4 +1,4 @@
-# A forgotten donor took room where no command could see it
+# A forgotten donor took room where no command could see it (partly open)
 
 **Found by:** A model, testing the unchanged programs.
 

@@ -1,4 +1,4 @@
-# Under a program's own seccomp filter, an ignored signal interrupted another thread
+# Under a program's own seccomp filter, an ignored signal interrupted another thread (partly open)
 
 **Found by** a model, as a remainder of its fix of [ignored signals](ignored-signal-cuts-writes-short.md).
 

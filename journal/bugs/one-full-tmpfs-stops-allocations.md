@@ -1,4 +1,4 @@
-# A donor whose tmpfs was nearly full did more harm than a dead one
+# A donor whose tmpfs was nearly full did more harm than a dead one (open)
 
 **Found by:** A model.
 

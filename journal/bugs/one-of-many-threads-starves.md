@@ -1,4 +1,4 @@
-# Open: one of 300 threads waits over a second
+# One of 300 threads waits over a second (open)
 
 **Found** by a model, testing 0.4.0. 300 threads share 1 MiB of cache on a 250 Mbit/s link, beside four busy programs. The longest access takes 1.4 to 2.1 s. No answer is wrong.
 

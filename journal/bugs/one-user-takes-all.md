@@ -1,4 +1,4 @@
-# By default, one user can reserve the whole cache
+# By default, one user can reserve the whole cache (open)
 
 **Found by:** A model, testing 0.4.0.
 

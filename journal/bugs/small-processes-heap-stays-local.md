@@ -1,4 +1,4 @@
-# Four ways for a small process's heap to stay local in silence
+# Four ways for a small process's heap to stay local in silence (partly open)
 
 **Found by** a model that tested 0.6.0.
 

@@ -1,4 +1,4 @@
-# Daemons that are short of cores stall accesses for over a second
+# Daemons that are short of cores stall accesses for over a second (open)
 
 **Found** by a model, running the fault tests six at a time on two cores: 4 of 60 missed the second that is promised beside an ailing donor, by up to 0.4 s. **Open.**
 

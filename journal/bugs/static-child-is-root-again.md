@@ -1,4 +1,4 @@
-# A static program's child was root again after `seteuid` (its fix refuses too much)
+# A static program's child was root again after `seteuid` (partly open: its fix refuses too much)
 
 **Found by** a model that tested 0.6.0.
 

@@ -1,4 +1,4 @@
-# Under the manual's unit, a refused write killed by `SIGSYS` (its fix can lose a message)
+# Under the manual's unit, a refused write killed by `SIGSYS` (open for a lost message)
 
 **Found by** a model that tested 0.6.0. The program's handler never ran, and nothing was printed. The daemon's kill for too many pinned pages ended in the same way.
 

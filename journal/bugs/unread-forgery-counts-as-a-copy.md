@@ -1,4 +1,4 @@
-# A donor that forged pages counted as a copy
+# A donor that forged pages counted as a copy (partly open)
 
 **Found** by a model. A donor's pages were changed in its store, with checksums to match. No such page was accepted, but the host went on counting that donor's copies, even after it had read some. Once the other holder was lost, reads waited for ever.
 
