@@ -8,6 +8,8 @@
 
 **Fix.** If the state has runs, the daemon starts, and says whom it cannot find. The reservation is then for the user of the run that has it, or else for root alone. Without runs the start still fails and is retried, so that a boot waits for its directory service.
 
-**Cost.** If the user's service was not running, it is refused its name until the next `set-host` or restart.
+At first that lasted until the next `set-host` or restart, and a model showed that an outage of two seconds then locked a service out. The daemon now looks the users up again each second, until it has found all.
+
+**Cost.** While one user stays missing, others who were missing at the start are not let back in. Remove that reservation.
 
 **Test.** `test_programs_are_taken_over_though_a_reservations_user_cannot_be_found` in `tests/faults/hosts/test_hindered_starts.py`.

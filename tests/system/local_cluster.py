@@ -60,6 +60,12 @@ def waits_for_a_page(task):
     return False
 
 
+def read_unless_gone(paths, read):
+    for path in paths:
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            yield read(path)
+
+
 def of_each_thread(pid, name):
     """The text of that file in /proc, by the thread's folder. Threads that end meanwhile are left out."""
     texts = {}

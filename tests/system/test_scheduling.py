@@ -1,7 +1,6 @@
 """The daemons' share of the processors. tests/scale/crowded_host.py measures what it gains."""
 
 import collections
-import contextlib
 import os
 import re
 import subprocess
@@ -11,7 +10,7 @@ import pytest
 
 from cgroups import CpuCgroup, made_or_skipped
 from holder import Holder
-from local_cluster import FARFENCE, farfence, wait_until
+from local_cluster import FARFENCE, farfence, read_unless_gone, wait_until
 from polling_cluster import PollingCluster
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0 or os.nice(0) != 0, reason="needs root, at nice 0")
@@ -65,12 +64,6 @@ def test_a_daemon_under_a_small_quota_does_not_poll(tmp_path_factory):
 def start_spinning_program(cluster, before_start):
     cluster.spawn([*cluster.prefix(limit="4M", wait="spin"), FARFENCE, "bench", "workload", "random", "--size=32M",
                    "--threads=3", "--duration=1h"], preexec_fn=before_start)
-
-
-def read_unless_gone(paths, read):
-    for path in paths:
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            yield read(path)
 
 
 def counters(cluster):

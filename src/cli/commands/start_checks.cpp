@@ -72,7 +72,8 @@ Result<> look_up_users(const Settings& settings, std::span<host::StandingReserva
     const std::string absence = fmt::format("there is no user '{:.64}'", written[index].user);
     if (!user) return settings.blame("reservations", absence);
     if (account == nullptr)
-      complain(fmt::format("{}, so the reservation {} is for user {}", absence, written[index].name, *user));
+      complain(fmt::format("{}, so the reservation {} is for user {} meanwhile", absence, written[index].name,
+                           *user));
     reservations[index].user = *user;
   }
   return {};
@@ -113,7 +114,10 @@ Result<> prepare_cache(const Settings& settings, host::HostOptions& options) {
     complain(fmt::format("`farfence set-host` has overridden some settings: see {}", live->path().string()));
   const auto changed = live->settings();
   FARFENCE_TRY(changed);
-  const StandIn holder = std::bind_front(present_holder, options.state_dir);
+  const StandIn holder = [&](std::string_view reservation) {
+    options.lacks_users = true;
+    return present_holder(options.state_dir, reservation);
+  };
   const auto cache = checked_cache(*changed, settings.flag("check-config") ? no_stand_in : holder);
   FARFENCE_TRY(cache);
   const auto in_force = std::make_shared<LiveChanges>(*live);

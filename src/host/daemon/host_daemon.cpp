@@ -222,6 +222,14 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   require(door);
   runs.finish_restoring();
   runs.update_records();
+  Bell users_bell;
+  const auto look_for_users = [&] {
+    const bool found = admission.change_cache(cache, [&] { return options.revise({}); }).has_value();
+    if (found) spdlog::info("every reservation has its own user again");
+    return found ? kNever : clock_now() + 1s;
+  };
+  const auto user_finder =
+      options.lacks_users ? keep_ticking("users", users_bell, -1, look_for_users) : std::jthread();
 
   on_ready(address);
   spdlog::info("host listens on {} with {} of cache; took over {} processes", address,

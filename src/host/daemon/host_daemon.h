@@ -24,6 +24,7 @@ struct HostOptions {
   std::filesystem::path state_dir;     // On tmpfs: survives the daemon, but not a reboot.
   CacheOptions cache;                  // At the start.
   Reviser revise;
+  bool lacks_users = false;  // Of reservations. An empty revision looks them up again.
   // Those of `set-host`. Only the daemon that has the lock may.
   std::function<void()> drop_outdated_changes = [] {};
   uint64_t link_bits_per_second = 0;  // A ceiling on the rate that is found, or none.

@@ -138,13 +138,19 @@ def test_programs_are_taken_over_though_a_reservations_user_cannot_be_found(make
     rig = make_rig(reservations="graph=16M@nobody")
     service = shell(rig, "graph", nobody=True)
     rig.cli("set-host", "host0", "--reserve=unused=4M@nobody")
+    (rig.dir / "passwd").touch()
+    (rig.dir / "nsswitch.conf").write_text("passwd: files\n")
     rig.wrap("host0", ["unshare", "--mount", "sh", "-ec",
-                       'mount --bind /dev/null /etc/passwd; echo "passwd: files" > "$0"; '
-                       'mount --bind "$0" /etc/nsswitch.conf; exec "$@"', rig.dir / "nsswitch.conf"])
+                       'for file in passwd nsswitch.conf; do mount --bind "$0/$file" /etc/$file; done; exec "$@"',
+                       rig.dir])
     restart_host(rig)
     assert "there is no user 'nobody'" in rig.logs()["host0"]
     assert reserved_mib(rig, service) == 16
     assert ask(service, "/bin/echo served") == "served"
+
+    shutil.copyfile("/etc/passwd", rig.dir / "passwd")
+    wait_until(lambda: "its own user again" in rig.logs()["host0"])
+    assert reserved_mib(rig, shell(rig, "unused", nobody=True)) == 4
 
 
 def test_a_donor_makes_no_such_folder_whatever_its_umask(rig):

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import process_state, wait_until
+from local_cluster import process_state, read_unless_gone, wait_until
 from polling_cluster import PollingCluster
 from test_cases import PROGRAM, QUOTA, assert_passed, list_cases, run_cases
 
@@ -26,7 +26,7 @@ def test_case(case, cluster, tmp_path):
 
 def counters(cluster):
     descriptors = Path(f"/proc/{cluster.pid('host0')}/fd").iterdir()
-    return sum("perf_event" in os.path.realpath(one) for one in descriptors)
+    return sum("perf_event" in target for target in read_unless_gone(descriptors, os.readlink))
 
 
 def test_a_counter_lasts_no_longer_than_its_process_and_outwaits_a_paused_daemon(cluster):
