@@ -1,4 +1,4 @@
-# Late attaching went wrong in handlers, sandboxes and children of `vfork`
+# Late attaching went wrong in handlers, sandboxes and children of `vfork` (partly open)
 
 **Found by** a model that tested 0.6.0.
 

@@ -1,4 +1,4 @@
-# A job of low priority stalls a reserved service for seconds (open on Linux 6.18)
+# A job of low priority stalls a reserved service for seconds (partly open)
 
 **Found by** a model that tested [the test of every changed page](../held-pages.md#testing-always). 0.6.0 made that test only on some hosts.
 

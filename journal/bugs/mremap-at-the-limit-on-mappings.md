@@ -1,4 +1,4 @@
-# Near `vm.max_map_count`, a refused `mremap` unmapped its destination
+# Near `vm.max_map_count`, a refused `mremap` unmapped its destination (partly open)
 
 **Found by** a model, reading its fix of [refused moves](refused-mremap-destroys-its-destination.md). Another confirmed it.
 

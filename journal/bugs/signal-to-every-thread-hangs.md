@@ -1,4 +1,4 @@
-# A program that signals every listed thread waits for ever (open for raw calls and the library alone)
+# A program that signals every listed thread waits for ever (partly open)
 
 **Found by:** a model, testing 0.4.0.
 

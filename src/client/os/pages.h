@@ -32,10 +32,10 @@ inline bool holds_zeros(uintptr_t address) {
 inline constinit bool avoids_holes = false;
 
 // Every mapping that the library makes for itself. The kernel would choose a hole that the program has left,
-// and may be about to fill with MAP_FIXED. So they lie just below the window, unless there is no room.
+// and may be about to fill with MAP_FIXED. So they lie a way below the window, unless there is no room.
 inline long map_own(size_t bytes, int protection, int flags, int fd = -1) {
   constexpr size_t kMostBytes = kWindowBytes / 4;
-  constexpr uintptr_t kFirstPlace = kWindowAddress - (2 * kMostBytes);
+  constexpr uintptr_t kFirstPlace = kWindowAddress - (2 * kWindowBytes);
   constexpr size_t kTries = 16;
   static constinit std::atomic<size_t> passed = 0;
   const uintptr_t at_random = page_start(reinterpret_cast<uintptr_t>(&passed));
