@@ -1,4 +1,4 @@
-# A cgroup's limit can kill a program instead of paging it
+# A cgroup's limit can kill a program instead of paging it (open)
 
 **Found by:** A model, testing 0.4.0.
 

@@ -1,4 +1,4 @@
-# Forked workers made a run hold many times its limit
+# Forked workers made a run hold many times its limit (partly open)
 
 **Found by:** A model, testing 0.4.0.
 

@@ -1,4 +1,4 @@
-# A host's swap can take a reservation
+# A host's swap can take a reservation (open)
 
 **Found by:** A model, testing 0.4.0.
 
