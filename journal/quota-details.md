@@ -53,7 +53,7 @@ If the cgroup could not hold those twice, the parent's first write to each goes 
   Misses that read-ahead serves do not count, so a scan's curve is flat.
 - Frames go where they lower the logarithm of the slowdown most, and a move must gain 1.5 times what it loses. A quota that has changed direction does not do so again for a minute,
   except to restore a fair share or to yield to a service, and then it is not traded for a minute.
-- A run is `scanning` if eight in nine of its recent fetches were sequential or strided. It is `idle` if it has not faulted for 10 s, and none of its last 32 probes has returned. [A service that still runs takes longer](bugs/idleness-is-misjudged.md), the more so [the fewer touches it makes](bugs/running-service-keeps-cold-pages.md).
+- A run is `scanning` if eight in nine of its recent fetches were sequential or strided. It is `idle` if it has not faulted for 10 s, and none of its last 32 probes has returned. [A service that still runs takes longer](bugs/idleness-is-misjudged.md).
 - A job gives up frames, down to its window, to a service that misses over 0.5% of its touches. A service's pages count as used until probes show that it would miss under 0.1% without them.
   So do the frames of its short-lived buffers and, if it has no reservation, new memory up to its fair share. The pages that a scanning service has passed do not count.
 - Jobs that take turns each get what they need from the front of the line, and no more of a service's frames than they had. A job waits at most one turn for each other job.

@@ -137,20 +137,6 @@ TEST_F(LedgerTest, ReservationIsRefusedThoughItsRunKeepsStartingPrograms) {
   EXPECT_FALSE(jobs->reservation_in_hand());
 }
 
-TEST_F(LedgerTest, BusyServiceLeavesItsColdPagesToAJob) {
-  restart({.processor_time = [&](int, int) { return now_.time_since_epoch(); }});
-  channel::RunSpec terms = spec("service");
-  terms.run_class = channel::Class::latency;
-  Reader& service = start(open(terms), kFrames * 7 / 8);
-  service.process.account().set_pid(1, /*evictor_tid=*/0);
-  run_for(5s);
-  service.pages /= 50;
-  const Reader& job = start(open(spec("job")), 3 * kFrames);
-  run_for(90s);
-  EXPECT_GT(job.process.held(), kFrames * 0.4);
-  EXPECT_GE(service.process.held(), service.pages);
-}
-
 TEST_F(LedgerTest, ReservationDisplacesAStoppedNeighbourOnlyIfTheHostHasTheMemory) {
   Reader& hog = start(open(spec("sleeper")), 2 * kFrames);
   run_for(2s);

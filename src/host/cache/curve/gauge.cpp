@@ -20,9 +20,6 @@ constexpr Duration kTimingInterval = 2s;
 // A service that still runs may only be quiet. It counts as idle once one touch a second would have found
 // this many of its probes.
 constexpr double kIdleExposure = 5;
-// Or once this share of its touches would have, if a few hot pages show that to be more.
-constexpr double kLeastShareOfTouches = 0.001;
-constexpr double kQuickestReturnSeconds = 0.01;  // So that one chance touch proves little.
 constexpr double kShareProbedPerSecond = 0.00025;
 
 // A probe costs its process at most one miss.
@@ -56,21 +53,15 @@ void Gauge::watch_probe(Page page, Instant now) {
   lack_of_answers_ = std::min(lack_of_answers_ + 1, 4 * kIdleProbes);
 }
 
-void Gauge::on_return(Page page, bool was_probe, Instant now) {
+void Gauge::on_return(Page page, Instant now) {
   const std::scoped_lock lock(mutex_);
   victims_.end(page, victim_clock(), true);
-  const std::optional<double> age = probes_.end(page, probe_clock(now), true);
-  if (age) lack_of_answers_ -= std::min(lack_of_answers_, kIdleProbes / 2);
+  if (probes_.end(page, probe_clock(now), true))
+    lack_of_answers_ -= std::min(lack_of_answers_, kIdleProbes / 2);
   probes_out_ = lack_of_answers_ == 0 ? 0 : std::max(probes_out_ - 1, 0.0);
   last_return_ = now;
   probes_unanswered_ = 0;
-
-  const double seconds = age.value_or(INFINITY) * Evidence::kSeconds;
-  if (seconds < kProbePatienceSeconds && lack_of_answers_ != 0) {
-    hot_touch_rate_ += 1 / std::max(seconds, kQuickestReturnSeconds);
-  } else if (was_probe || hot_touch_rate_ == 0) {  // Otherwise the victim may be a hot page too.
-    exposure_ = hot_touch_rate_ = 0;
-  }
+  exposure_ = 0;
 }
 
 void Gauge::stop_watching(Page page, Instant now) {
@@ -180,8 +171,7 @@ Gauge::Reading Gauge::read(Instant now, Duration memory) {
   const double fade = std::exp(-elapsed / to_seconds(memory)) * std::min(resized, 1 / resized);
 
   std::unique_lock lock(mutex_);
-  exposure_ += elapsed * std::max(std::min(probes_out_, most_probes_out(pages)) / pages,
-                                  kLeastShareOfTouches * hot_touch_rate_);
+  exposure_ += elapsed * std::min(probes_out_, most_probes_out(pages)) / pages;
   victims_.advance(victim_clock(), misses > 0 ? fade : 1);
   probes_.advance(probe_clock(now), probes_.watched() > 0 || last_return_ > now - memory ? fade : 1);
   Evidence evidence{pages, miss_rate_, victims_.survival(0), probes_.survival(1)};

@@ -39,7 +39,7 @@ class Gauge {
 
   void watch_victim(Page page);
   void watch_probe(Page page, Instant now);
-  void on_return(Page page, bool was_probe, Instant now);
+  void on_return(Page page, Instant now);
   void stop_watching(Page page, Instant now);
 
   // ---- By the controller.
@@ -121,10 +121,8 @@ class Gauge {
   uint64_t probes_unanswered_ = 0;
   uint64_t lack_of_answers_ = 0;  // Rises with each probe, and falls faster with each timely return.
   double probes_out_ = 0;         // Since that was last zero.
-  // How often those would have been found by the fewest touches that count as use, since a page that is not
-  // hot last returned.
+  // How many of those one random touch a second would have found, since the last return.
   double exposure_ = 0;
-  double hot_touch_rate_ = 0;  // A second, of the probes that have come straight back meanwhile.
 
   // The controller's own.
   Traffic total_;

@@ -35,15 +35,14 @@ void ReturnTimes::watch(Page page, double clock, double patience, Dice& dice) {
   watches_.insert_or_assign(page, Watch{.start = clock, .last_age = last_age});
 }
 
-std::optional<double> ReturnTimes::end(Page page, double clock, bool returned) {
+bool ReturnTimes::end(Page page, double clock, bool returned) {
   const auto found = watches_.find(page);
-  if (found == watches_.end()) return std::nullopt;
+  if (found == watches_.end()) return false;
   Watch& watch = found->second;
   count_time(watch, clock);
   if (returned && watch.counted_age < watch.last_age) returns_[watch.band] += 1;
-  const double age = clock - watch.start;
   watches_.erase(found);
-  return age;
+  return true;
 }
 
 void ReturnTimes::advance(double clock, double fade) {

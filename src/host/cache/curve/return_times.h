@@ -3,7 +3,6 @@
 #include <absl/container/btree_map.h>
 
 #include <array>
-#include <optional>
 
 #include "base/dice.h"
 #include "base/geometry.h"
@@ -42,8 +41,8 @@ class ReturnTimes {
  public:
   // A watch lasts at least `patience`. After that, half are dropped each time that their age doubles.
   void watch(Page page, double clock, double patience, Dice& dice);
-  // Its age, unless it was no longer watched.
-  std::optional<double> end(Page page, double clock, bool returned);
+  // False if it was no longer watched.
+  bool end(Page page, double clock, bool returned);
   // Counts the time that has passed, after multiplying the weight of all earlier evidence by `fade`.
   void advance(double clock, double fade);
 

@@ -61,11 +61,7 @@ void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant 
     return;
   count_in_trial(page, ahead);
   if (queues_.place_of(page) != Place::probed) gauge_.count_miss();
-  note_return(page, now);
-}
-
-void PartitionPolicy::note_return(Page page, Instant now) {
-  if (queues_.set_watched(page, false)) gauge_.on_return(page, queues_.place_of(page) == Place::probed, now);
+  if (queues_.set_watched(page, false)) gauge_.on_return(page, now);
 }
 
 // The trial has its answer, that the process is no scan, and need cost it nothing more.
@@ -94,7 +90,7 @@ void PartitionPolicy::on_first_write(Page page) {
 
 void PartitionPolicy::admit(Page page, Arrival arrival) {
   // A page that is wanted back before its write-back has finished never counts as absent.
-  if (arrival == Arrival::demanded) note_return(page, now_);
+  if (arrival == Arrival::demanded && queues_.set_watched(page, false)) gauge_.on_return(page, now_);
   stop_watching(page);
   trial_.erase(page);
   if (arrival == Arrival::ahead) tally_.count_fetched();

@@ -36,7 +36,6 @@ class PartitionPolicy final : public PagePolicy {
   [[nodiscard]] uint64_t read_ahead_budget() const;
   void drop_behind(Stream& stream, Absence absence);
   [[nodiscard]] PageRange block_to_fill(Page page) const;
-  void note_return(Page page, Instant now);
   void count_in_trial(Page page, ReadAhead& ahead);
   void stop_watching(Page page);
   void publish_sizes();
