@@ -38,6 +38,28 @@ std::string mappings_of(int pid) {
   return {};
 }
 
+// A line for each.
+std::string files_of_evictor(int pid) {
+  namespace fs = std::filesystem;
+  std::string files;
+  std::error_code ended;
+  for (fs::directory_iterator thread(fmt::format("/proc/{}/task", pid), ended), end; thread != end;
+       thread.increment(ended)) {
+    if (word_in(thread->path() / "comm") != "farfence-evict") continue;
+    for (fs::directory_iterator file(thread->path() / "fd", ended); file != end; file.increment(ended))
+      files += fs::read_symlink(file->path(), ended).string() + '\n';
+  }
+  return files;
+}
+
+// For a process whose mappings cannot be read. If its evictor's files cannot either, it may.
+bool may_have_open(int pid, const std::string& channel) {
+  if (!thread_with_arena(pid)) return false;
+  const auto may = std::make_shared<std::atomic<bool>>(true);
+  SideThread([=] { *may = files_of_evictor(pid).find(channel) != std::string::npos; }).await_end(1s);
+  return *may;
+}
+
 // A daemon's mark is a lock on one byte of its state directory, since /proc/locks shows the locks of all
 // namespaces. Any user can read that too, so the byte depends on the file, as it is named there.
 off_t marked_byte(const Key& secret, std::string_view file) {
@@ -90,7 +112,7 @@ std::vector<int> living_programs(const std::string& channel, const std::vector<s
     std::vector<int> alive = all_process_ids();
     const std::map<int, bool> seen = look_into(alive, is_none);
     std::erase_if(alive,
-                  [&](int pid) { return seen.contains(pid) ? seen.at(pid) : !thread_with_arena(pid); });
+                  [&](int pid) { return seen.contains(pid) ? seen.at(pid) : !may_have_open(pid, channel); });
     if (alive.empty() || clock_now() >= deadline) return alive;
   }
 }

@@ -25,7 +25,7 @@ bool sees_into(uint64_t pid_namespace);
 std::optional<std::filesystem::path> thread_with_arena(int pid);
 
 // The processes that map something with `channel` in its name, and nothing that is `excused`. Those that are
-// just ending are given a moment. One that is stuck counts if it may have an arena.
+// just ending are given a moment. One that is stuck counts if its evictor may have the channel open.
 std::vector<int> living_programs(const std::string& channel, const std::vector<std::string>& excused = {});
 
 // Marks this process as a daemon of the host with that secret, for as long as `directory` is open. Returns

@@ -69,6 +69,29 @@ def test_stuck_processes_hold_up_no_fork_command_or_restart(make_rig):
     assert next_line(writing) == ask(idle, "") == "right"
 
 
+@pytest.mark.guest("6.12", modules=["ext4"])  # Later kernels list its mappings without that lock.
+def test_a_stuck_program_stops_a_first_start_only_of_its_own_host(make_rig):
+    mount_disk()
+    rig = make_rig(donors=2, cache="32M")
+    rig._stop_sampling()
+    program = rig.start([CLIENTS / "stuck", "/mnt/file"], limit="1M")
+    assert next_line(program) == "ready"
+    execute(["fsfreeze", "--freeze", "/mnt"])
+    try:
+        wait_in(program, "page_mkwrite")
+        wait_in(program, "mprotect")
+
+        def check_first_start(**changes):
+            words = rig.command_of("host0", state_dir=rig.memory / "new", socket=rig.memory / "new.sock", **changes)
+            return execute([*words, "--check-config"], check=False).stderr
+
+        assert "running program" not in check_first_start(identity_dir=rig.dir / "another")
+        assert f"such as pid {program.pid}" in check_first_start()
+    finally:
+        execute(["fsfreeze", "--unfreeze", "/mnt"])
+    assert ask(program, "") == "right"
+
+
 def test_a_worker_that_is_stuck_with_its_partitions_lock_silences_neither_status_nor_the_watchdog(make_rig):
     mount_disk()
     rig = make_rig(donors=2, cache="64M")
