@@ -1,4 +1,4 @@
-# When many programs fill memory at once, accesses wait seconds
+# When many programs fill memory at once, accesses wait seconds (partly open)
 
 **Found by** a model, in 0.6.0.
 
@@ -15,3 +15,5 @@ The first guess named only the second. With that and the [windows](../own-load.m
 At first only a wait for a free frame ended the forfeits. Accesses, probably to pages in the outbox, then still took up to 1.8 s. With any wait counting, the longest access took 0.74 s.
 
 **Tests.** `WritesAreShorterIfManyFlowsShareLittleCredit` in `src/host/link/link_scheduler_test.cpp`, and `test_many_programs_fill_their_memory_at_once_over_slow_links` in `tests/faults/network/test_stalls_beside_bad_links.py`.
+
+**Still open.** In five runs on four cores of a busy machine, the longest access took 0.5-0.9 s. That is within the bound, but with little to spare.

@@ -11,12 +11,23 @@
 
 Considered and not tried: counting only a queue that all donors share would ignore one that we build at the busiest donor. Subtracting the heartbeats' round trip, with no bound on the window, would let our own queue excuse itself without end.
 
-**Left.** A queue that we build slowly at one donor gets the same allowance, for each process. A delay that heartbeats do not meet, or that all donors share, still closes the window. Read-ahead has no allowance.
+**Left.** A queue that we build slowly at one donor gets the same allowance, for each process. A delay that all donors share still closes the window. Read-ahead has no allowance.
 
 **Test.** `StaysOpenBesideOneLateDonor` in `src/host/link/flow_window_test.cpp`, in simulated time, with delays from 10 to 500 ms.
 
-**Measured** on an overloaded machine, in three runs at 250 ms. The services made at least 4,000 accesses in 3 s, up from about 600. The longest took 0.3 s in one run. In the other two the host called the donor late, and the longest took 1.6 and 1.8 s. So it did in one run at 450 ms, with 3.8 s. The cause of those waits is not known. The heartbeats' round trip may lag behind the delay.
+**Measured** on an overloaded machine, in three runs at 250 ms. The services made at least 4,000 accesses in 3 s, up from about 600. The longest took 0.3 s in one run. In the other two the host called the donor late, and the longest took 1.6 and 1.8 s. So it did in one run at 450 ms, with 3.8 s.
 
 **Tried, and undone.** Without the second condition, two runs gave 0.2 and 0.4 s. But flows that start together then queued for 76-81 ms in the simulation, which is longer than heartbeats are waited for. On real daemons, healthy donors were called silent in three runs of three.
 
-`test_many_threads_write_beside_a_donor_that_stays_late` in `tests/faults/network/test_stalls_beside_bad_links.py` is expected to fail.
+**Second cause.** The guess was that the heartbeats' round trip lags behind the delay. A trace of every reply showed that it [stops altogether](round-trip-is-never-learnt.md): it stayed at 5.6 ms, and the window at three pages.
+
+| Tried | Longest access, one run each |
+|---|---|
+| Learning the round trip | 0.3 s at 250 ms. 1.1 s after a step to 450 ms, which takes ten heartbeats to learn |
+| That, and one heartbeat of 100 ms excuses the delay | 0.5 and 0.6 s after that step. Undone, since the donor's death was then handled later |
+| Any delay from 150 ms gets all 45 pages | 0.9 s at 140 ms. A lower bound would excuse our own queue, which can reach 100-150 ms |
+| A page for each 4 ms beyond 80, up to 45 | Kept. 0.2 s at 140 ms |
+
+With the last, a delay that grew to 250, 300 or 450 ms gave 0.13-0.42 s in six runs. 0.6.0 gave 1.2 s at 450 ms, in one. The test is `OpensWithALongDelayAtOneDonorWhateverHeartbeatsSay`.
+
+**Still open.** A step to 450 ms gave 0.9 s, and 1.3 s if only bulk answers were late. `test_many_threads_write_beside_a_donor_that_stays_late` in `tests/faults/network/test_stalls_beside_bad_links.py` makes such a step, and is expected to fail. It failed in four runs of seven, with three at a time on four cores, and passed in one more.

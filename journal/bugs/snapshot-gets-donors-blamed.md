@@ -1,4 +1,4 @@
-# A large writer's snapshot gets healthy donors called faulty
+# A large writer's snapshot gets healthy donors called faulty (partly open)
 
 **Found by** a model, in 0.6.0.
 
@@ -11,3 +11,5 @@ Setting `busy` in heartbeats was weighed. Among 300 hosts some process is always
 Both ends must have the fix. A host of 0.6.0 ignores the answer.
 
 **Tests.** `AWriteThatItsDonorsPutOffIsSeldomRepeatedAndCountsAgainstNeither` in `src/host/paging/partition_test.cpp`, and `test_the_snapshots_of_a_large_writer_leave_its_donors_in_good_standing` in `tests/faults/calls/test_stalls_in_long_calls.py`.
+
+**Still open.** With the fix at both ends, no donor was called late in five runs of 40 or more forks. It still happens if the host or the donor is of 0.6.0. Donors that lack cores were not tried again.
