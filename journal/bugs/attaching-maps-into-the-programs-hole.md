@@ -15,7 +15,6 @@ The library alone leaves the choice to the kernel, since it maps only when it is
 
 **Cost.** One more system call at a program's start, and a few pages of page tables in a paged process.
 
-**Limits.** If a program has reserved those addresses, the kernel chooses as before. It also chooses the few pages of the AIO ring that stands in under a seccomp filter.
-By reading, a program that maps over those cannot tie a further userfaultfd, so that its changed pages stay and it can be killed. No data lies there.
+**Limits.** If a program has reserved those addresses, the kernel chooses as before. It also chooses [the place of the AIO ring](aio-ring-fills-a-hole.md) that stands in under a seccomp filter.
 
 **Tests.** `Small.AFixedMappingThatMakesItAttachReplacesNothingOfTheLibrarys`, `Small.ItsHolesStayEmptyAsItAttachesAndForks` and `Small.FarMemoryMovesIntoAHole`.

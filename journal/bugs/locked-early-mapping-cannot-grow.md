@@ -6,8 +6,8 @@
 
 **Cause.** The far mapping was made and locked while the early one was still locked, so the kernel counted both.
 
-**Fix.** The early one is unlocked first, and locked again if the call fails.
+**Fix.** The early one is unlocked first, and locked again if the call fails. A tester found that this left it unlocked in a process that was already beyond the limit, so such a call now fails first.
 
 **Cost.** On a host with swap, its pages could be swapped out during that call.
 
-**Test.** `Small.ALockedMappingGrowsWithinTheLimitOnLocks`.
+**Tests.** `Small.ALockedMappingGrowsWithinTheLimitOnLocks`, and the next.

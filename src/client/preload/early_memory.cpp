@@ -228,6 +228,8 @@ std::optional<long> EarlyMemory::follow(Attachment& attachment, const SystemCall
       note_change(call);
       return std::nullopt;
     }
+    if (traits.is_locked && !attachment.arena.kernel_would_lock(0))
+      return -EAGAIN;  // Nor could it be relocked.
     sys(SYS_mprotect, address, bytes, traits.protection | PROT_READ);
   }
   if (traits.is_locked) sys(SYS_munlock, address, bytes);  // Or RLIMIT_MEMLOCK would count both mappings.

@@ -212,6 +212,16 @@ TEST_F(Small, ALockedMappingGrowsWithinTheLimitOnLocks) {
   EXPECT_TRUE(is_locked(bytes_at(grown, 8 * kPage).first(kPage)));
 }
 
+TEST_F(Small, OneThatIsBeyondThatLimitAlreadyStaysLocked) {
+  const Bytes early = map(4 * kPage);
+  must(mlock(early.data(), early.size()));
+  const rlimit limit{kPage, kPage};
+  must(setrlimit(RLIMIT_MEMLOCK, &limit));
+  std::ignore = setuid(kNobody);
+  ASSERT_EQ(mremap(early.data(), early.size(), 8 * kPage, MREMAP_MAYMOVE), MAP_FAILED);
+  EXPECT_TRUE(is_locked(early));
+}
+
 TEST_F(Small, AFileStaysSharedWhereThreadsUnmappedPiecesAtOnce) {
   constexpr size_t kPieces = 1024;
   const std::array<Bytes, 2> pools{map(kPieces * kPage), map(kPieces * kPage)};

@@ -14,7 +14,7 @@ import pytest
 
 from cgroups import MemoryCgroup, made_or_skipped
 from local_cluster import BUILD, Cluster, MiB, execute, wait_until
-from machines import faking
+from machines import IO_URING_SETUP, faking
 from test_cases import QUOTA, assert_passed, list_cases, run_cases
 from test_loaded_code import compile_c
 from test_static_children import static_program
@@ -248,6 +248,14 @@ def test_it_keeps_its_protection_lock_and_advice_as_it_grows(cluster, tmp_path, 
     output = result.stdout
     assert output == execute([program]).stdout
     assert not result.stderr
+
+
+@pytest.mark.known_bug("aio-ring-fills-a-hole", shows="a hole was filled")
+def test_its_holes_stay_empty_under_a_filter_too(cluster, tmp_path):
+    prefix = [*faking(IO_URING_SETUP, error=errno.EPERM), *cluster.prefix(limit=QUOTA)]
+    result = run_cases("Small.ItsHolesStayEmptyAsItAttachesAndForks", tmp_path, prefix, EARLY)
+    assert "is_vacant" not in result.stdout, "a hole was filled"
+    assert_passed(result)
 
 
 def test_what_a_child_maps_in_place_of_one_that_it_lacks_stays_shared(cluster, tmp_path):
