@@ -68,7 +68,7 @@ That reading also showed two limits to be bugs, and both were then reproduced: [
 | One second or four beside a silent donor | One for an allocation that fits on healthy donors, and four before a refusal |
 | Whether a reservation is always kept | Not if its cgroup or cache no longer has the memory. Swap is an open bug |
 | Whether three copies survive any two failures | They do, unless status shows that copies are missing |
-| Whether reserved room covers a `fork` after a death | [It does](bugs/fork-of-three-copies-is-refused-its-room.md), with two copies |
+| Whether reserved room covers a `fork` after a death | [It does](bugs/fork-of-three-copies-is-refused-its-room.md), with two copies. After two losses in a full fleet it may not, which is an [open bug](bugs/fork-without-thirds-makes-no-room.md) |
 | What `fork` holds up | Reads while the kernel copies the page tables, and most writes until it returns |
 | Whether an unknown driver can lose a read | It cannot, on any kernel: [every changed page is tested](held-pages.md#testing-always) |
 | The link that ten minutes need | 10 Gbit/s for 1.5 TiB on 40 donors, or 3 if processes are scattered |

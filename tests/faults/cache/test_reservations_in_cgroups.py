@@ -39,6 +39,17 @@ def test_the_older_one_stays_though_it_is_not_yet_filled(make_cgroup, make_rig):
     assert_comes_to(older.mib, 80)
 
 
+@pytest.mark.known_bug("raised-reservation-keeps-its-age", shows="was dropped")
+def test_it_also_stays_beside_one_that_was_raised_after_it(make_cgroup, make_rig):
+    rig, cgroup = make_rig(cache="384M"), make_cgroup(256)
+    Actor(rig, "raised", "fill 1", cgroup=cgroup, reserve="1M", attach="at-once")
+    Actor(rig, "steady", "fill 40", cgroup=cgroup, reserve="80M", attach="at-once")
+    rig.cli("set", "raised", "--reserve=80M")
+    cgroup.limit(144)
+    short = wait_until(lambda: [each for each in rig.status()["problems"] if each["code"] == "RESERVATION_SHORT"])
+    assert "steady" not in str(short), "the earlier one was dropped"
+
+
 def test_a_reservation_is_kept_from_a_run_that_enters_the_cgroup_later(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="384M"), make_cgroup(160)
     service = Actor(rig, "service", "fill 49", SERVE, cgroup=cgroup, reserve="48M")
