@@ -273,9 +273,7 @@ def test_a_state_and_an_identity_from_one_backup_serve_no_old_page(rig):
     assert program.wait(PATIENCE) == -signal.SIGKILL
 
 
-@pytest.mark.parametrize("backup_is_of, patience", [
-    ("this boot", PATIENCE), ("an earlier boot", 5)])
-def test_a_program_that_a_restored_state_lacks_is_not_left_waiting(rig, backup_is_of, patience):
+def reader_that_a_restored_state_lacks(rig, backup_is_of):
     def start_program():
         if backup_is_of == "an earlier boot":
             rig.restart("host0", empty=True)
@@ -288,22 +286,20 @@ def test_a_program_that_a_restored_state_lacks_is_not_left_waiting(rig, backup_i
     program = restore_state_and_identity_after(rig, start_program)
     with contextlib.suppress(BrokenPipeError):
         os.write(program.stdin.fileno(), b"read\n")
+    return program
+
+
+@pytest.mark.parametrize("backup_is_of, patience", [
+    ("this boot", PATIENCE), ("an earlier boot", 5)])
+def test_a_program_that_a_restored_state_lacks_is_not_left_waiting(rig, backup_is_of, patience):
+    program = reader_that_a_restored_state_lacks(rig, backup_is_of)
     assert select.select([program.stdout], [], [], patience)[0], "it waits for ever"
     assert next_line(program) in (RIGHT, f"ended with status {-signal.SIGKILL}")
 
 
 @pytest.mark.known_bug("program-younger-than-the-state-waits", shows="ended with status -9")
 def test_such_a_program_keeps_its_pages(rig):
-    def start_program():
-        program = rig.start([sys.executable, "-c", MARKER], limit="8M")
-        assert next_line(program) == "ready"
-        assert ask(program, "write") == RIGHT
-        return program
-
-    program = restore_state_and_identity_after(rig, start_program)
-    with contextlib.suppress(BrokenPipeError):
-        os.write(program.stdin.fileno(), b"read\n")
-    answer = next_line(program)
+    answer = next_line(reader_that_a_restored_state_lacks(rig, "this boot"))
     assert answer == RIGHT, answer
 
 
