@@ -9,4 +9,4 @@ We first suspected the daemon's start: its trial of the kernel, or its search fo
 
 **Fix.** The copy leaves drafts out.
 
-`donor_test` failed in the same run of CI, and the name of its case was cut from the log. Hundreds of runs of each case, busy and on one core, have not repeated that. Unit tests now print only their failures.
+`donor_test` failed in the same run of CI, for [another cause](donor-counts-cores-without-memory.md).

@@ -101,12 +101,14 @@ void Readers::try_to_start_thread() try {
 }
 
 // Threads start one after another, and each gets requests only once it has a heap.
-void Readers::follow_load() {
+void Readers::follow_load() try {
   if (wanted_ == sharing_) return;
   const size_t wanted = std::min<size_t>(wanted_, most_threads(options_.traffic));
   if (threads_.size() < wanted && threads_.size() == working_) try_to_start_thread();
   const size_t count = std::min<size_t>(wanted, working_);
   if (count != sharing_ && listener_.use_sockets(options_.traffic, count)) sharing_ = count;
+} catch (const std::bad_alloc&) {
+  return;  // Even counting the cores takes memory.
 }
 
 // The services' first thread never gives way, since each of their misses would then pay for waking it.

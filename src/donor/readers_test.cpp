@@ -111,6 +111,11 @@ void leave_next_thread_no_heap() {
   FARFENCE_CHECK(setrlimit(RLIMIT_AS, &limit) == 0);
 }
 
+void use_up_own_heap() {
+  static void* volatile last = std::malloc(1);
+  while (last != nullptr) last = std::malloc(256);
+}
+
 TEST_F(Reading, AThreadThatGetsNoHeapIsDoneWithout) {
   if (dlsym(RTLD_DEFAULT, "__asan_init") != nullptr) GTEST_SKIP() << "it takes glibc's malloc";
   if (Readers::most_threads(Traffic::urgent) == 1) GTEST_SKIP() << "it takes three cores";
@@ -127,6 +132,7 @@ TEST_F(Reading, AThreadThatGetsNoHeapIsDoneWithout) {
       send(host, Traffic::urgent, id);
       FARFENCE_CHECK(net::eventually([&] { return served == id; }));
       if (id == 1) leave_next_thread_no_heap();
+      if (id == 50) use_up_own_heap();
       readers.follow_load();
       std::this_thread::sleep_for(1ms);
     }
