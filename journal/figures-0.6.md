@@ -3,6 +3,15 @@
 [The manual](../docs/performance.md) has the method and the ranges. Here each cell has the three runs in order. The old side is `f988798` with [the later benchmarks](baselines-0.5.md), which also drove the first working version, `6e59850`.
 Each series had a fresh, idle guest. Phases lasted only 1-2 s, so small differences mean little. None of the slowdowns has been traced.
 
+## Against 0.5.0
+
+0.6.0 is much better than 0.5.0 during a repair, beside jobs that miss at random, and for processes with many threads. Beside scans, the services' p99 is about the same. These got worse:
+
+- One scan alone is about a tenth slower, or a fifth if it rewrites.
+- Two scans beside threaded services get about 30% less, and joins beside services fetch a quarter less. During a repair, scans get a tenth less.
+- One service alone has an access p99 of 37-45 µs, against 33-35.
+- [Whole jobs](../docs/programs.md#slowdown) were mostly slower than in their last measurement, on 0.2.0. That was one run, and the cause is not known.
+
 ## The full host
 
 The new side had the speed changes of `b758cb74`, merged just before that commit. The hypervisor was busy in the first run of each side: its vCPUs waited 43-75 s in all, against 1-6 s later.
@@ -64,6 +73,11 @@ It was 4-19 at the other starts, with two or three threads runnable. The demo's 
 
 A linter ran during 46 s of the whole jobs. A limit of 260 s was too short for the five trials of igraph, so it has no figures. The idle cluster that it left behind may have slowed the later runs and the one on two cores.
 The later runs of column scans were cut off after 90 s.
+
+## Not measured on 0.6.0
+
+[The next section](#earlier-figures) has earlier releases' figures for busy neighbours and Java, and for stalls of up to **2.6 s** on slow links and starved machines.
+[Swap over NBD](figures-0.3.md#misses) was measured only beside 0.3.0, at 307 µs and 0.08 GiB/s. It [could not be timed fairly](stock-kernels.md) since.
 
 ## Earlier figures
 
