@@ -10,6 +10,6 @@
 
 At first that lasted until the next `set-host` or restart, and a model showed that an outage of two seconds then locked a service out. The daemon now looks the users up again each second, until it has found all.
 
-**Cost.** While one user stays missing, others who were missing at the start are not let back in. Remove that reservation.
+**Cost.** Such a user [can stay locked out](returned-user-stays-locked-out.md).
 
 **Test.** `test_programs_are_taken_over_though_a_reservations_user_cannot_be_found` in `tests/faults/hosts/test_hindered_starts.py`.

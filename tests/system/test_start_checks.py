@@ -40,6 +40,10 @@ def test_a_host_without_a_capability(daemon, capability):
     assert_both_fail(daemon, "host", "CAP_" + capability.upper(), prefix=without(capability))
 
 
+def test_a_host_that_cannot_read_other_users_files(daemon):
+    assert_both_fail(daemon, "host", "CAP_DAC_READ_SEARCH", prefix=without("dac_read_search,-dac_override"))
+
+
 def test_doctor_without_a_capability(cluster):
     result = execute([*without("sys_admin"), FARFENCE, "doctor", "--dir", cluster.dir], check=False)
     assert result.returncode == 1 and "CAP_SYS_ADMIN" in result.stdout, "the check passes"

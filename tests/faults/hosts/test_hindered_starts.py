@@ -11,9 +11,10 @@ import time
 
 import pytest
 
+from fleets import holds_within
 from local_cluster import execute, farfence, wait_until
 from runs import ask, next_line, reserved_mib, restart_host, shell, start_host, tell
-from users import NOBODY
+from users import NOBODY, as_nobody
 
 # Attaches with the arena at that address. Each line then names a descriptor to take its channel's place.
 CLIENT = """
@@ -133,17 +134,22 @@ def test_so_is_a_state_that_is_reached_through_a_users_link(rig):
     assert f"other users can rename what is in {rig.memory / 'users'}" in refusal
 
 
-@pytest.mark.at_once
-def test_programs_are_taken_over_though_a_reservations_user_cannot_be_found(make_rig):
-    rig = make_rig(reservations="graph=16M@nobody")
-    service = shell(rig, "graph", nobody=True)
-    rig.cli("set-host", "host0", "--reserve=unused=4M@nobody")
+def restart_without_users(rig):
+    """The daemon then finds only those that are written to the rig's `passwd`."""
     (rig.dir / "passwd").touch()
     (rig.dir / "nsswitch.conf").write_text("passwd: files\n")
     rig.wrap("host0", ["unshare", "--mount", "sh", "-ec",
                        'for file in passwd nsswitch.conf; do mount --bind "$0/$file" /etc/$file; done; exec "$@"',
                        rig.dir])
     restart_host(rig)
+
+
+@pytest.mark.at_once
+def test_programs_are_taken_over_though_a_reservations_user_cannot_be_found(make_rig):
+    rig = make_rig(reservations="graph=16M@nobody")
+    service = shell(rig, "graph", nobody=True)
+    rig.cli("set-host", "host0", "--reserve=unused=4M@nobody")
+    restart_without_users(rig)
     assert "there is no user 'nobody'" in rig.logs()["host0"]
     assert reserved_mib(rig, service) == 16
     assert ask(service, "/bin/echo served") == "served"
@@ -151,6 +157,17 @@ def test_programs_are_taken_over_though_a_reservations_user_cannot_be_found(make
     shutil.copyfile("/etc/passwd", rig.dir / "passwd")
     wait_until(lambda: "its own user again" in rig.logs()["host0"])
     assert reserved_mib(rig, shell(rig, "unused", nobody=True)) == 4
+
+
+@pytest.mark.known_bug("returned-user-stays-locked-out", shows="it is still refused")
+def test_a_user_who_returns_is_let_in_though_another_stays_missing(make_rig):
+    rig = make_rig(reservations="graph=4M@nobody")
+    shell(rig, "bystander")
+    rig.cli("set-host", "host0", "--reserve=unused=4M@daemon")
+    restart_without_users(rig)
+    (rig.dir / "passwd").write_text(f"nobody:x:{NOBODY['user']}:0::/:/bin/false\n")
+    start = [*as_nobody(rig, name="graph"), "true"]
+    assert holds_within(3, lambda: execute(start, check=False, **NOBODY).returncode == 0), "it is still refused"
 
 
 def test_a_donor_makes_no_such_folder_whatever_its_umask(rig):

@@ -1,5 +1,6 @@
 #include "host/daemon/arena/kernel_trial.h"
 
+#include <linux/capability.h>
 #include <poll.h>
 #include <sys/mman.h>
 
@@ -7,6 +8,7 @@
 
 #include "base/linux.h"
 #include "base/mapping.h"
+#include "base/proc_files.h"
 #include "base/process.h"
 #include "host/daemon/arena/userfault.h"
 
@@ -20,6 +22,11 @@ constexpr std::array<std::byte, kPageBytes> kContents{std::byte{1}};
 Result<> require(bool works, std::string_view ability) {
   if (works) return {};
   return fail("this kernel, or a seccomp filter, does not let far memory work: it cannot {}", ability);
+}
+
+bool may_read_others_files() {
+  const uint64_t capabilities = std::strtoull(word_in("/proc/self/status", "CapEff:").c_str(), nullptr, 16);
+  return (capabilities & (CAP_TO_MASK(CAP_DAC_READ_SEARCH) | CAP_TO_MASK(CAP_DAC_OVERRIDE))) != 0;
 }
 
 class Trial {
@@ -93,7 +100,9 @@ Result<> try_out_kernel() {
   // Only the next daemon needs this, and by then programs depend on it.
   FARFENCE_TRY(require(static_cast<bool>(take_descriptor(open_pidfd(getpid()), descriptor.get())),
                        "take descriptors with pidfd_getfd"));
-  return Trial(std::move(descriptor)).run();
+  FARFENCE_TRY(Trial(std::move(descriptor)).run());
+  if (may_read_others_files()) return {};
+  return fail("the host needs CAP_DAC_READ_SEARCH, without which it cannot take other users' programs over");
 }
 
 }  // namespace farfence::host
