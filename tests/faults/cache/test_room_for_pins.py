@@ -6,8 +6,9 @@ import time
 
 import pytest
 
-from local_cluster import wait_until
-from runs import ask, tell
+from local_cluster import MiB, wait_until
+from record import resident_bytes
+from runs import ask, next_line, tell
 from tenants import Tenant, make_cgroup
 
 __all__ = ["make_cgroup"]
@@ -19,7 +20,11 @@ def test_it_does_not_wait_for_a_stopped_neighbour(rig):
     os.kill(job.pid, signal.SIGSTOP)
     pinner = Tenant(rig, "pinner").process
     tell(pinner, "fill-pinned 30")
-    assert pinner.wait(30) == -signal.SIGKILL and "pinned" in rig.logs()["host0"]
+    outcome = next_line(pinner, 30)
+    if outcome == "0":  # The host had memory to spare, and the job was displaced in time.
+        assert resident_bytes(pinner.pid) >= 30 * MiB
+    else:
+        assert outcome == f"ended with status {-signal.SIGKILL}" and "pinned" in rig.logs()["host0"]
 
 
 def test_it_gets_its_share_from_a_job_that_keeps_writing_on_a_slow_link(make_rig):

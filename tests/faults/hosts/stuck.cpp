@@ -70,7 +70,10 @@ int main(int count, char** words) {
   if (read(STDIN_FILENO, &line, 1) == 1) may_protect.release();
   if (read(STDIN_FILENO, &line, 1) != 1) return 1;
   for (size_t page = 0; in_a_child && page < kInherited; page += kBetweenBaits) inherited[page * kPage] = 2;
-  for (size_t back = 0; back < kRewritten; ++back) scattered(heap, kPages - back) = 2;
+  for (size_t back = 0; back < kRewritten; ++back) {
+    volatile char& byte = scattered(heap, kPages - back);
+    byte = static_cast<char>(byte + 1);  // The read fetches it again, if it has left meanwhile.
+  }
   sum_of(heap);
   std::puts(sum_of(heap) == kPages + kRewritten ? "right" : "wrong");
 }
