@@ -1,30 +1,32 @@
 """A run that pins pages gets room from its neighbours, or is told that it cannot."""
 
 import os
+import re
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
-from local_cluster import MiB, wait_until
-from record import resident_bytes
-from runs import ask, next_line, tell
+from local_cluster import wait_until
+from runs import ask, restart_host, tell
 from tenants import Tenant, make_cgroup
 
 __all__ = ["make_cgroup"]
 
 
 def test_it_does_not_wait_for_a_stopped_neighbour(rig):
+    """The host has no memory to spare. With some, it may displace the job before it would kill the pinner."""
+    meminfo = rig.dir / "meminfo"
+    meminfo.write_text(re.sub(r"(MemAvailable: *)\d+", r"\g<1>0", Path("/proc/meminfo").read_text()))
+    rig.wrap("host0", ["unshare", "--mount", "sh", "-ec", 'mount --bind "$0" /proc/meminfo; exec "$@"', meminfo])
+    restart_host(rig)
     job = Tenant(rig, "job", "fill 60")
     time.sleep(2)  # For it to count as idle.
     os.kill(job.pid, signal.SIGSTOP)
     pinner = Tenant(rig, "pinner").process
     tell(pinner, "fill-pinned 30")
-    outcome = next_line(pinner, 30)
-    if outcome == "0":  # The host had memory to spare, and the job was displaced in time.
-        assert resident_bytes(pinner.pid) >= 30 * MiB
-    else:
-        assert outcome == f"ended with status {-signal.SIGKILL}" and "pinned" in rig.logs()["host0"]
+    assert pinner.wait(30) == -signal.SIGKILL and "pinned" in rig.logs()["host0"]
 
 
 def test_it_gets_its_share_from_a_job_that_keeps_writing_on_a_slow_link(make_rig):

@@ -60,6 +60,10 @@ int main(int count, char** words) {
     mprotect(file, kPage, kAccess | PROT_EXEC);
   });
   for (size_t page = 0; page < kPages; ++page) heap[page * kPage] = 1;
+  if (!in_a_child) {  // This sends all changes out, so that no page stays writable.
+    mprotect(heap, kPages * kPage, PROT_READ);
+    mprotect(heap, kPages * kPage, kAccess);
+  }
   sum_of(heap);
   sum_of(heap);
   std::puts("ready");
