@@ -150,6 +150,7 @@ def test_explain_plots_the_miss_curve(cluster):
 
 @pytest.mark.parametrize("workload", [["random", "--size=20M"], ["graph", "--size=96M"], ["scan", "--size=64M"]],
                          ids=lambda words: words[0])
+@pytest.mark.timed
 def test_explain_agrees_with_the_counters_at_the_quota(cluster, workload):
     """Each figure must lie within 20% of what the counters showed over some stretch much like its own."""
     cluster.start([FARFENCE, "bench", "workload", *workload, "--sleep", "--duration=10min"], name="it", limit="17M")

@@ -8,6 +8,8 @@ import re
 import sys
 import time
 
+import pytest
+
 from local_cluster import of_each_thread, wait_until
 
 WRITER = [sys.executable, "-Sc", """import random
@@ -53,6 +55,7 @@ def stall_evictors(pid):
         ptrace(detach, thread, None, None)
 
 
+@pytest.mark.timed
 def test_a_slow_link(make_cluster):
     cluster = make_cluster(cache="64M", latency="10ms")
     start_service(cluster)
@@ -65,18 +68,21 @@ def test_a_slow_link(make_cluster):
         assert float(re.search(re.escape(series) + " (.*)", metrics)[1]) > 0, series
 
 
+@pytest.mark.timed
 def test_stalling_donors(cluster):
     start_service(cluster)
     cluster.wait_for(lambda status: any(donor["saturated_seconds"]["urgent"] > 0 for donor in status["donors"]))
     await_verdict(cluster, r"a donor\. It waited for donor\d", lambda: stall(cluster, "donor0", "donor1", "donor2"))
 
 
+@pytest.mark.timed
 def test_stalling_workers(make_cluster):
     cluster = make_cluster(cache="64M", latency="1ms")
     start_service(cluster)
     await_verdict(cluster, r"a worker.* service \(100%\)\.\n.* lacks processor time", lambda: stall(cluster, "host0"))
 
 
+@pytest.mark.timed
 def test_a_daemon_that_stands_still_knows_it(cluster):
     start_service(cluster)
 
@@ -87,6 +93,7 @@ def test_a_daemon_that_stands_still_knows_it(cluster):
     wait_until(is_noticed, timeout=60)
 
 
+@pytest.mark.timed
 def test_frames_that_do_not_come_free(cluster):
     service = start_service(cluster)
     await_verdict(cluster, "a free frame", lambda: stall_evictors(service.pid))
@@ -97,6 +104,7 @@ def test_frames_that_do_not_come_free(cluster):
     wait_until(is_in_miss_times)
 
 
+@pytest.mark.timed
 def test_a_crowded_core(cluster):
     crowd = "for i in 1 2 3 4 5 6 7 8; do while :; do :; done & done; wait"
     cluster.start(["nice", "taskset", "-c", max(os.sched_getaffinity(0)), "sh", "-c", crowd], name="service",

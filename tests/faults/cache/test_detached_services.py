@@ -80,6 +80,7 @@ def test_a_process_that_has_outlived_its_run_goes_on_without_the_reservation(rig
     wait_until(lambda: "outlived its run" in rig.logs()["host0"])
 
 
+@pytest.mark.timed
 def test_a_detached_service_keeps_its_configured_reservation_from_a_younger_namesake(make_rig):
     rig = make_rig(cache="128M", reservations="graph=96M")
     service = Actor(rig, "graph", "fill 12")

@@ -39,6 +39,7 @@ def test_a_service_that_writes_as_fast_as_its_link_allows_makes_room_for_another
 
 
 @pytest.mark.parametrize("kind", [Actor, Service], ids=["jobs", "services"])
+@pytest.mark.timed
 def test_a_run_gets_its_share_beside_a_stopped_one_of_its_own_class(rig, kind):
     first = kind(rig, "first", "fill 100", "thread; repeat; read-any")
     wait_until(lambda: first.mib() > 60)
@@ -64,6 +65,7 @@ def test_a_jobs_many_workers_stay_within_its_limit_and_headroom(make_rig):
     assert mib <= 2 + 8, f"their quotas come to {mib} MiB"
 
 
+@pytest.mark.timed
 def test_the_small_locks_of_many_runs_stay_within_the_cache_and_its_headroom(make_rig):
     rig = make_rig(cache="50M")
     jobs = [Actor(rig, f"job{number}", "map 3", attach="at-once") for number in range(32)]

@@ -112,6 +112,7 @@ def test_a_launcher_and_its_service_do_not_overfill_their_cgroup(make_cgroup, ma
     assert run.process.poll() is None, "the launcher was killed"
 
 
+@pytest.mark.timed
 def test_a_service_that_has_an_idle_child_forks_again_at_once(make_rig):
     rig = make_rig(link="100Mbit")
     graph = Tenant(rig, "service", "fill 40", "fork-sleeper 60000", reserve="44M")

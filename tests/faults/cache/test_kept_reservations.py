@@ -18,6 +18,7 @@ from users import NOBODY, as_nobody
 
 
 @pytest.mark.parametrize("order", [f"protect {mmap.PROT_READ}", "move"])
+@pytest.mark.timed
 def test_a_memory_call_leaves_a_reservation_mapped(rig, order):
     """The service sleeps, so a page that it lost would stay lost."""
     graph = Tenant(rig, "service", "fill 32", order, reserve="32M")
@@ -60,6 +61,7 @@ def start_workers(rig, count, mib):
     return lambda: sum(map(resident_bytes, pids)) / MiB
 
 
+@pytest.mark.timed
 def test_many_workers_have_the_whole_of_a_divided_reservation(rig):
     assert_comes_to(start_workers(rig, 16, 8), 48, patience=3)
 

@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from actors import Actor, Service
 from cache.test_reservations_in_cgroups import SERVE
 from fleets import holds_within
@@ -16,6 +18,7 @@ def assert_whole(service, mib):
     assert holds_within(1, lambda: service.mib() >= mib), f"it is {(mib - service.mib()) * 256:.0f} pages short"
 
 
+@pytest.mark.timed
 def test_a_reservation_is_whole_after_mremap(rig):
     service = Actor(rig, "service", "fill 48", reserve="16M", limit="16M")
     assert_comes_to(service.mib, 16)
@@ -24,6 +27,7 @@ def test_a_reservation_is_whole_after_mremap(rig):
         assert_whole(service, 16)
 
 
+@pytest.mark.timed
 def test_a_reservation_is_whole_after_the_daemon_died_in_mprotect(make_rig):
     rig = make_rig(cache="128M")
     for attempt in range(1, 6):

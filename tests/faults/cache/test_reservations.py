@@ -175,6 +175,7 @@ def test_no_eviction_takes_a_service_that_frees_its_own_pages_below_its_reservat
 
 
 @pytest.mark.parametrize("roles", ["rpp", "rxw"], ids=["alone", "forking"])
+@pytest.mark.timed
 def test_a_service_that_discards_and_protects_a_few_pages_at_a_time_keeps_its_reservation(rig, roles):
     rig.neighbour("storm", 64)
     service = rig.recorder(roles=roles, size=8 * MiB, reserve=2 * MiB, limit=2 * MiB)

@@ -17,6 +17,7 @@ __all__ = ["make_cgroup"]
 SERVE = "thread; repeat; read-any 0 16; sleep 5000"
 
 
+@pytest.mark.timed
 def test_status_shows_a_reservation_that_no_longer_fits_beside_another(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="384M"), make_cgroup(256)
     services = [Actor(rig, name, "pid", cgroup=cgroup, reserve="80M") for name in "ab"]

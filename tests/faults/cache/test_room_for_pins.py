@@ -38,6 +38,7 @@ def test_it_gets_its_share_from_a_job_that_keeps_writing_on_a_slow_link(make_rig
 
 
 @pytest.mark.at_once
+@pytest.mark.timed
 def test_a_neighbour_in_its_cgroup_makes_room_for_its_pins(make_cgroup, make_rig):
     """Its overdraft, an eighth of the cache, is more than the cgroup has to spare."""
     cgroup, rig = make_cgroup(192), make_rig(cache="512M")

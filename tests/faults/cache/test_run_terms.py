@@ -272,6 +272,7 @@ def test_a_set_is_judged_by_the_cgroup_of_a_run_whose_programs_keep_ending(make_
         assert "does not fit the program's cgroup" in set_terms(rig, "jobs", "--reserve=48M").stderr
 
 
+@pytest.mark.timed
 def test_a_run_starts_programs_while_a_set_waits_and_fails(make_cgroup, rig):
     jobs, cgroup = shell_that_must_wait(make_cgroup, rig, "jobs", 48)
     hog = stopped_hog(rig, 56)
@@ -298,6 +299,7 @@ def test_a_set_ends_when_its_host_dies(make_cgroup, rig):
     assert asked.result().returncode == 1 and "host0" in asked.result().stderr
 
 
+@pytest.mark.timed
 def test_two_sets_at_once_both_hold(make_cgroup, rig):
     _, cgroup = shell_that_must_wait(make_cgroup, rig, "service", 48)
     hog = stopped_hog(rig, 56)

@@ -89,6 +89,7 @@ def start_filled(rig, script, mib, *words):
 
 
 @pytest.mark.parametrize("function", ["fork", "forkpty", "daemon@GLIBC_2.2.5", "daemon"])
+@pytest.mark.timed
 def test_other_threads_allocate_while_a_fork_waits_for_repair(make_rig, function):
     rig = make_rig(donors=3)
     program = start_filled(rig, MAPPING_BESIDE_A_FORK, 64, function)
@@ -102,6 +103,7 @@ def test_other_threads_allocate_while_a_fork_waits_for_repair(make_rig, function
     assert longest < LONGEST_STALL, f"an allocation waited {longest:.1f} s"
 
 
+@pytest.mark.timed
 def test_other_threads_allocate_if_the_fork_itself_finds_a_donor_dead(make_rig):
     """The fork's first look comes before a quiet host has missed the donor."""
     rig = make_rig(donors=3)
@@ -134,6 +136,7 @@ def test_a_fork_with_nowhere_to_copy_fails_beside_threads_that(make_rig, script)
     assert ask(program, "fork") == "-1"
 
 
+@pytest.mark.timed
 def test_a_fork_does_not_wait_for_a_drain(rig):
     program = start_filled(rig, TIMED_FORK, 128)
     for donor in rig.donors:

@@ -37,6 +37,7 @@ def await_child(actor):
         pass
 
 
+@pytest.mark.timed
 def test_other_threads_allocate_while_a_fork_moves_copies(make_rig):
     rig = make_rig(donors=10, donor_mib=96, link="250Mbit")
     await_memory(rig)
@@ -44,6 +45,7 @@ def test_other_threads_allocate_while_a_fork_moves_copies(make_rig):
     assert_no_stall([service], 0, "an allocation")
 
 
+@pytest.mark.timed
 def test_other_threads_allocate_during_an_mremap(make_rig):
     job = Actor(make_rig(link="250Mbit"), "job", "fill 32", ALLOCATE, "move", "read", limit="4M")
     assert_no_stall([job], 0, "an allocation")
@@ -63,12 +65,14 @@ def test_a_middling_mremap_overtakes_a_large_one(make_rig):
     assert_no_stall([job], 0, "an mremap")
 
 
+@pytest.mark.timed
 def test_small_mremaps_end_during_a_large_one(make_rig):
     job = Actor(make_rig(link="250Mbit"), "job", "fill 32", "thread; move; repeat 1; sleep 1", "sleep 300000",
                 limit="4M")
     assert job.do("borrow 1 1", "sleep 300000", "rounds") == 0, "the large one ended first"
 
 
+@pytest.mark.timed
 def test_other_threads_allocate_beside_two_long_mprotects(make_rig):
     """The link needs 2.7 s for each."""
     rig = make_rig(link="250Mbit", cache="192M")
@@ -77,6 +81,7 @@ def test_other_threads_allocate_beside_two_long_mprotects(make_rig):
 
 @pytest.mark.parametrize("before, call", [("write", "protect 1"), (f"write; {FLUSH}", "lock")],
                          ids=["mprotect", "mlock"])
+@pytest.mark.timed
 def test_other_threads_allocate_while_a_call_sends_or_fetches_many_pages(make_rig, before, call):
     rig = make_rig(link="250Mbit", cache="128M")
     job = Actor(rig, "job", "map 48", before, ALLOCATE, call, "read", limit="64M", headroom="64M")
@@ -103,6 +108,7 @@ def test_a_resumed_fork_leaves_the_room_for_repair(make_rig):
     assert holds_within(10, lambda: sum(loads(rig).values()) <= 2 * 128), loads(rig)
 
 
+@pytest.mark.timed
 def test_other_threads_write_while_a_resumed_fork_waits_for_a_repair(make_rig):
     rig = make_rig(donors=4, link="200Mbit")
     service = Actor(rig, "service", "fill 64", "read", "thread; repeat; write-any; sleep 10000", limit="4M")

@@ -49,6 +49,7 @@ def test_the_host_daemon_restarts(rig, signal_number):
     rig.verify()
 
 
+@pytest.mark.timed
 def test_without_a_fault_no_child_is_killed_as_unserved(larger_share, rig):
     """Its parent would fork again, but a thread that waits for any child would learn of a stranger's death."""
     start_storm(rig)

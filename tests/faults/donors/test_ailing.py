@@ -71,12 +71,14 @@ def do_without_donor0(rig, fault, cause):
     verify_stalls(rig)
 
 
+@pytest.mark.timed
 def test_a_donor_whose_bulk_port_is_firewalled(rig):
     rig.load(roles="rwsa")
     do_without_donor0(rig, firewalled(rig, ["donor0"]), "firewall")
 
 
 @pytest.mark.parametrize("way", ["daddr", "saddr"])
+@pytest.mark.timed
 def test_a_donor_on_a_slow_link(rig, way):
     set_mtu(9000)
     rig.load(roles="rwsa")
@@ -84,6 +86,7 @@ def test_a_donor_on_a_slow_link(rig, way):
 
 
 @pytest.mark.parametrize("nodes", [["donor0"], None], ids=["one", "all"])
+@pytest.mark.timed
 def test_paths_that_drop_large_packets_get_small_ones_and_repair_too(rig, nodes):
     set_mtu(9000)
     rig.load(roles="rwsa")
@@ -98,6 +101,7 @@ def test_paths_that_drop_large_packets_get_small_ones_and_repair_too(rig, nodes)
     verify_stalls(rig)
 
 
+@pytest.mark.timed
 def test_routes_that_refuse_segmented_sends(own_network, make_rig, monkeypatch):
     """The refusal is a preloaded library's, since not every kernel has IPsec."""
     set_mtu(1500)

@@ -95,6 +95,7 @@ def test_a_paused_donor_returns_with_old_pages_and_its_partner_dies(make_rig, pa
 
 
 @pytest.mark.parametrize("fault", ["pause", "kill"])
+@pytest.mark.timed
 def test_a_flapping_donor_starts_no_repair_of_pages_at_rest(rig, fault):
     def is_balanced(status):
         loads = [donor.get("committed_bytes", 0) for donor in status["donors"]]

@@ -40,6 +40,7 @@ def unread_pipe(tmp_path):
     os.close(pipe)
 
 
+@pytest.mark.timed
 def test_writes_go_around_a_dead_donor_while_the_log_is_stuck(unread_pipe, make_rig):
     rig = make_rig()
     path, fill = unread_pipe
@@ -94,6 +95,7 @@ def test_a_daemon_aborts_while_its_log_is_stuck(unread_pipe, own_network, make_c
     assert rig.await_exit("host0") == -signal.SIGABRT
 
 
+@pytest.mark.timed
 def test_a_fault_does_not_wait_while_every_pinned_page_is_tried_again(larger_share, make_rig):
     rig = make_rig(donor_mib=3072, cache="2304M", unbacked=True)
     # The pins leave it few frames to fill its memory through, which takes minutes on crowded cores.

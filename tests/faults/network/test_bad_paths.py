@@ -62,6 +62,7 @@ def start_writers(rig):
     rig.recorder(roles="sa", size=64 * MiB, limit=8 * MiB).do("work")
 
 
+@pytest.mark.timed
 def test_writes_get_through_a_short_queue(rig):
     start_writers(rig)
     with short_queue(rig, "donor0", 48):
@@ -70,6 +71,7 @@ def test_writes_get_through_a_short_queue(rig):
 
 
 @pytest.mark.parametrize("fault", [lossy, bad_flows])
+@pytest.mark.timed
 def test_a_donor_that_passes_trials_and_loses_writes_is_gone_around_and_named(rig, fault):
     start_writers(rig)
     with fault(rig, "donor0"):

@@ -1,9 +1,12 @@
 """A network may limit the class that services' reads are marked with, and drop the excess."""
 
+import pytest
+
 from actors import Actor, assert_no_stall
 from donors.test_ailing import rules, set_mtu
 
 
+@pytest.mark.timed
 def test_a_services_reads_get_past_a_policer(make_rig):
     set_mtu(1500)
     rig = make_rig(donors=4, link=None, latency=None)

@@ -56,6 +56,7 @@ def test_a_donors_link_falls_to_2_mbit(make_rig):
         rig.await_health()
 
 
+@pytest.mark.timed
 def test_a_donors_answers_come_later_and_later(own_network, make_cluster):
     rig = make_cluster(TunnelledRig, donors=9, domains="abc" * 3, donor_mib=128, donor_mbit=1000, delay_us=20)
     service = Actor(rig, "service", "fill 32", "read", "read", "thread; repeat; read-any; sleep 300", reserve="4M",
@@ -86,6 +87,7 @@ def test_a_host_learns_the_round_trip_of_a_donor_that_stays_late(own_network, ma
     assert longest > 0.1, f"its round trip is given as {longest} s"
 
 
+@pytest.mark.timed
 def test_a_rack_that_has_most_of_the_donors_stays_slow(make_rig):
     rig = make_rig(donors=5, domains="aaabc", cache="128M", link=None, latency=None)
     writers = start_writers(rig, 16) + start_writers(rig, 16)

@@ -3,6 +3,8 @@
 import signal
 import time
 
+import pytest
+
 from actors import BLOCK, Actor, Service
 from check import REPAIR_SECONDS
 from fleets import await_memory, holds_within, loads, lose, mib_of, seconds_to_repair
@@ -25,6 +27,7 @@ def assert_on_course(rig, watch):
         assert slow_spells < 2, f"at this pace the repair takes {needed:.0f} s"
 
 
+@pytest.mark.timed
 def test_a_repair_that_needs_moves_is_on_course_for_ten_minutes(make_rig):
     rig = make_rig(donors=6, domains="abcabc", donor_mib=186 << 10, unbacked=True)
     for _ in range(3):
@@ -34,6 +37,7 @@ def test_a_repair_that_needs_moves_is_on_course_for_ten_minutes(make_rig):
     assert_on_course(rig, watch=3)
 
 
+@pytest.mark.timed
 def test_writes_go_on_during_a_repair_that_needs_moves(make_rig):
     rig = make_rig(donors=6, domains="abcabc", donor_mib=14 << 10, unbacked=True)
     services = [Service(rig, "service", f"fill 1024 {BLOCK}", limit="512K") for _ in range(26)]
@@ -49,6 +53,7 @@ def test_writes_go_on_during_a_repair_that_needs_moves(make_rig):
     wait_until(is_repaired, 120)
 
 
+@pytest.mark.timed
 def test_a_repair_goes_around_a_lossy_path_between_two_donors(make_rig):
     execute("ip link set lo mtu 1500 gso_max_segs 1".split())
     rig = make_rig(donors=9, domains="abc" * 3, donor_mib=192)

@@ -108,6 +108,7 @@ def start_paused(rig, statement):
 @pytest.mark.parametrize("run_class, pool, waits_for", [
     ("latency", "urgent", "fault"), ("latency", "bulk-service", "frame"),
     ("batch", "urgent-batch", "fault"), ("batch", "bulk", "frame|donor")])
+@pytest.mark.timed
 def test_status_is_not_ok_while_a_program_waits_for_a_cause_that_nothing_else_sees(rig, run_class, pool, waits_for):
     """If a batch program seems to scan, its faults move to the bulk pool, and nobody reads them."""
     recorder = rig.recorder(roles="w", run_class=run_class)
@@ -137,6 +138,7 @@ def test_a_frozen_program_waits_for_nothing(rig):
             job.kill()
 
 
+@pytest.mark.timed
 def test_status_is_not_ok_while_a_call_waits(rig):
     caller = start_paused(rig, "mmap.mmap(-1, 64 << 20, flags=mmap.MAP_PRIVATE)")
     with frozen(rig.pid("host0"), "bulk"):
@@ -146,6 +148,7 @@ def test_status_is_not_ok_while_a_call_waits(rig):
 
 
 @pytest.mark.at_once
+@pytest.mark.timed
 def test_status_is_not_ok_while_a_fork_waits_for_its_child(rig):
     parent = start_paused(rig, "os.fork() and os.wait()")
     with frozen(rig.pid("host0"), "tender"):
@@ -156,6 +159,7 @@ def test_status_is_not_ok_while_a_fork_waits_for_its_child(rig):
 
 
 @pytest.mark.at_once
+@pytest.mark.timed
 def test_status_is_not_ok_while_the_door_takes_nobody_in(rig):
     with frozen(rig.pid("host0"), "door"):
         program = rig.start(["true"])
@@ -165,6 +169,7 @@ def test_status_is_not_ok_while_the_door_takes_nobody_in(rig):
 
 
 @pytest.mark.at_once
+@pytest.mark.timed
 def test_status_is_not_ok_while_a_program_waits_for_its_reservation(make_rig):
     """Its neighbour's changed pages must leave first, over a slow link."""
     rig = make_rig(link="100Mbit", cache="64M")
@@ -209,11 +214,13 @@ def spoil(rig, monkeypatch, tmp_path):
 
 
 @pytest.mark.parametrize("ballast_mib", [0, 256], ids=["one stripe", "many stripes"])
+@pytest.mark.timed
 def test_status_is_not_ok_while_one_thread_is_never_woken(rig, spoil, ballast_mib):
     with spoil("forget", ballast_mib):
         assert "a fault that is served and does not end" in await_long_wait(rig)
 
 
+@pytest.mark.timed
 def test_status_is_not_ok_while_one_fault_recurs_and_a_restart_does_not_hide_how_long(rig, spoil):
     with spoil("refuse") as restart_host:
         assert "a fault that is served and does not end" in await_long_wait(rig)

@@ -11,12 +11,14 @@ from local_cluster import MiB
 from record import anonymous_bytes
 
 
+@pytest.mark.timed
 def test_a_handler_that_takes_a_while_to_free_memory_may_go_on(make_rig):
     rig = make_rig(donor_mib=100)
     await_memory(rig)
     Actor(rig, "job", "fill 64 8", "map 64 8", "free-former-at-sigbus 750000", "write", "read", commit="touch")
 
 
+@pytest.mark.timed
 def test_a_later_write_to_a_refused_block_fails_quickly(rig):
     job = Actor(rig, "job", "map 64", commit="touch", commit_limit="32M")
     assert job.ask("write") == "SIGBUS"

@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from actors import BLOCK, FLUSH, Actor, Service, assert_no_stall, fill_donors
 from fleets import holds_within, loads
 from local_cluster import MiB, wait_until
@@ -77,6 +79,7 @@ def dirty_parent_of_one(rig):
     return Actor(rig, "parent", "child", "fill 32", commit="touch", attach="at-once")
 
 
+@pytest.mark.timed
 def test_other_threads_allocate_during_a_second_fork(make_rig):
     parent = dirty_parent_of_one(make_rig(link="100Mbit", cache="256M"))
     parent.do("thread; repeat; borrow 1; sleep 1000", "helper")
