@@ -2,6 +2,8 @@ cmake_minimum_required(VERSION 3.25)
 file(STRINGS src/base/release.h release REGEX "kRelease =")
 string(REGEX MATCH "[0-9.]+" release "${release}")
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS src/base/release.h)
+# Lines, for backtraces and profiles. Full debugging information takes a fifth longer, and six times the disk.
+set(CMAKE_CXX_FLAGS_RELWITHDEBINFO "-O2 -g1 -DNDEBUG" CACHE STRING "The compiler's flags")
 project(farfence VERSION ${release} LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
@@ -24,6 +26,7 @@ find_package(nlohmann_json REQUIRED)
 find_package(GTest REQUIRED)
 enable_testing()
 include(cmake/fuzz.cmake)
+include(cmake/quick_builds.cmake)
 
 # One GoogleTest program for a component, registered with CTest under the label "unit", or else LABEL.
 # CTest runs its SHARDS, of which a slow one has several, side by side as NAME.0, NAME.1 and so on.

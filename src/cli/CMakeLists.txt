@@ -26,7 +26,7 @@ add_library(farfence_operator STATIC
   terminal.cpp)
 target_link_libraries(farfence_operator
   PUBLIC farfence_admin farfence_room absl::strings PkgConfig::prometheus
-  PRIVATE farfence_cache tomlplusplus::tomlplusplus)
+  PRIVATE farfence_donor farfence_host tomlplusplus::tomlplusplus)
 
 farfence_unit_test(cli_test
   SOURCES commands/explain_sizes.cpp commands/explain_sizes_test.cpp

@@ -17,14 +17,14 @@ constexpr double kWindowsRemembered = 50;
 constexpr double kMessagesForProof = 400;
 constexpr unsigned kMostTries = 3;
 
-constexpr double kDeepestCut = 0.6;
+constexpr double kDeepestLimitCut = 0.6;
 constexpr double kLeastCut = 0.9;
-constexpr Duration kShortestHold = 250ms;
-constexpr Duration kLongestHold = 8s;
+constexpr Duration kShortestLimitHold = 250ms;
+constexpr Duration kLongestLimitHold = 8s;
 constexpr Duration kForgetAfter = 10s;  // Beyond the hold.
-constexpr double kBusy = 0.4;           // Of the limit. Less traffic proves nothing of a higher one.
-constexpr double kRiseNearKnownRate = 1.08;
-constexpr double kRise = 1.5;
+constexpr double kNearTheLimit = 0.4;   // Of the limit. Less traffic proves nothing of a higher one.
+constexpr double kLimitRiseNearKnownRate = 1.08;
+constexpr double kLimitRise = 1.5;
 
 }  // namespace
 
@@ -51,11 +51,11 @@ void LossLimit::judge(const Tally& window, double passed, Instant now) {
     if (since_lowered_.messages < kMessagesForProof) return;
     if (since_lowered_.loss() > kUsualVaries * usual_loss_ + kLightLoss) return lower(passed, now);
     tries_ = 0;
-    hold_ = std::clamp<Duration>(4 * hold_, kShortestHold, kLongestHold);
+    hold_ = std::clamp<Duration>(4 * hold_, kShortestLimitHold, kLongestLimitHold);
   } else {
     if (usual_loss_ != 0) usual_loss_ += (window.loss() - usual_loss_) / kWindowsRemembered;
-    if (now - lowered_at_ > hold_ && passed > kBusy * limit_)
-      limit_ *= limit_ < 2 * lowered_to_ ? kRiseNearKnownRate : kRise;
+    if (now - lowered_at_ > hold_ && passed > kNearTheLimit * limit_)
+      limit_ *= limit_ < 2 * lowered_to_ ? kLimitRiseNearKnownRate : kLimitRise;
   }
 }
 
@@ -65,7 +65,7 @@ void LossLimit::lower(double passed, Instant now) {
     return lift();
   }
   const double wanted = kLeastCut * std::min(passed, limit_);
-  lowered_to_ = limit_ = std::max({wanted, tries_ == 0 ? 0 : kDeepestCut * limit_, least_});
+  lowered_to_ = limit_ = std::max({wanted, tries_ == 0 ? 0 : kDeepestLimitCut * limit_, least_});
   lowered_at_ = now;
   since_lowered_ = {};
   settling_ = true;

@@ -14,7 +14,7 @@ constexpr size_t kPairsToConfirm = 32;
 constexpr Duration kBetweenRounds = 3s;
 constexpr Duration kAfterFalseHope = 60s;  // Each costs services a round's time behind long messages.
 
-constexpr Duration kHarmlessQueue = 5us;
+constexpr Duration kHarmlessWait = 5us;
 constexpr double kHarmlessBytes = 32 << 10;  // More. A queue finishes the send that it has begun.
 
 // Among the pairs that differ by so much. Where marks do nothing, either ping is as likely to be the quicker.
@@ -50,7 +50,7 @@ std::optional<MarkFinder::Pair> MarkFinder::take_pair(double link_bytes_per_seco
   const std::lock_guard lock(mutex_);
   if (pairs_sent_ - first_pair_ == (marks_work() && !confirmed_ ? kPairsToConfirm : kPairsPerRound)) {
     due_ = now +
-           judge_round(kHarmlessQueue + Duration(std::llround(1e9 * kHarmlessBytes / link_bytes_per_second)));
+           judge_round(kHarmlessWait + Duration(std::llround(1e9 * kHarmlessBytes / link_bytes_per_second)));
     if (follower_) follower_(marks_work());
     first_pair_ = pairs_sent_;
     round_ = {};

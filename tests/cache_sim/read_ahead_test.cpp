@@ -9,8 +9,8 @@ namespace {
 
 using bench::must;
 
-constexpr uint32_t kFrames = 8192;
-constexpr uint32_t kPages = 16 * kFrames;
+constexpr uint32_t kScanFrames = 8192;
+constexpr uint32_t kScanPages = 16 * kScanFrames;
 
 // A process that has filled many times its cache.
 class ReadAheadTest : public testing::Test {
@@ -21,7 +21,7 @@ class ReadAheadTest : public testing::Test {
   };
 
   ReadAheadTest() {
-    play(kPages, [](uint32_t step) { return step; });
+    play(kScanPages, [](uint32_t step) { return step; });
   }
 
   Counts play(uint32_t steps, const std::function<Page(uint32_t)>& page_at) {
@@ -38,28 +38,28 @@ class ReadAheadTest : public testing::Test {
   }
 
   Instant now_{1h};
-  std::unique_ptr<host::Cache> cache_ = must(host::Cache::create({.bytes = kFrames * kPageBytes}));
+  std::unique_ptr<host::Cache> cache_ = must(host::Cache::create({.bytes = kScanFrames * kPageBytes}));
   std::unique_ptr<host::CacheRun> run_ = must(cache_->open_run({}, {}, now_));
-  SimProcess process_{*run_, kPages, now_};
+  SimProcess process_{*run_, kScanPages, now_};
   Dice dice_{1};
 };
 
 TEST_F(ReadAheadTest, Forward) {
-  expect_streamed(kPages, [](uint32_t step) { return step; });
+  expect_streamed(kScanPages, [](uint32_t step) { return step; });
 }
 TEST_F(ReadAheadTest, Backward) {
-  expect_streamed(kPages, [](uint32_t step) { return kPages - 1 - step; });
+  expect_streamed(kScanPages, [](uint32_t step) { return kScanPages - 1 - step; });
 }
 TEST_F(ReadAheadTest, Strided) {
-  expect_streamed(kPages / 8, [](uint32_t step) { return step * 8; });
+  expect_streamed(kScanPages / 8, [](uint32_t step) { return step * 8; });
 }
 TEST_F(ReadAheadTest, Columns) {
-  expect_streamed(kPages, [](uint32_t step) { return step % 8 * (kPages / 8) + step / 8; });
+  expect_streamed(kScanPages, [](uint32_t step) { return step % 8 * (kScanPages / 8) + step / 8; });
 }
 
 TEST_F(ReadAheadTest, AsManyStridedStreamsAsAreFollowed) {
   constexpr uint32_t kStreams = 32;
-  constexpr uint32_t kSpan = kPages / kStreams - 300;
+  constexpr uint32_t kSpan = kScanPages / kStreams - 300;
   std::array<Page, kStreams> starts{};
   for (uint32_t index = 0; index < kStreams; ++index) starts[index] = index * kSpan + dice_.below(700);
   const auto page_at = [&](uint32_t step) { return starts[step % kStreams] + step / kStreams * 7; };
@@ -68,43 +68,43 @@ TEST_F(ReadAheadTest, AsManyStridedStreamsAsAreFollowed) {
 
 TEST_F(ReadAheadTest, FinishedPassesLeaveTheWindowToTheNext) {
   const auto pass = [](uint32_t step) { return step; };
-  const double first = play(kPages, pass).misses;
-  for (int again = 0; again < 3; ++again) EXPECT_LT(play(kPages, pass).misses, 1.5 * first);
+  const double first = play(kScanPages, pass).misses;
+  for (int again = 0; again < 3; ++again) EXPECT_LT(play(kScanPages, pass).misses, 1.5 * first);
 }
 
 TEST_F(ReadAheadTest, TheWasteIsEstimated) {
   constexpr uint32_t kRead = 100;  // Of every 256 pages.
-  constexpr uint32_t kSteps = kPages / 256 * kRead;
+  constexpr uint32_t kSteps = kScanPages / 256 * kRead;
   const Counts counts =
-      play(kSteps, [](uint32_t step) { return step / kRead * 77 * 256 % kPages + step % kRead; });
+      play(kSteps, [](uint32_t step) { return step / kRead * 77 * 256 % kScanPages + step % kRead; });
   const auto [used, wasted] = process_.policy().read_ahead_totals();
   EXPECT_NEAR(static_cast<double>(wasted) / kSteps, counts.fetched - 1, 0.1);
   EXPECT_NEAR(static_cast<double>(used + wasted) / kSteps, counts.fetched - counts.misses, 0.15);
 }
 
 TEST_F(ReadAheadTest, RecordsThatAreNotWholePages) {
-  EXPECT_LT(play(kPages / 3, [](uint32_t step) { return step * 10'000 / kPageBytes; }).misses, 0.02);
+  EXPECT_LT(play(kScanPages / 3, [](uint32_t step) { return step * 10'000 / kPageBytes; }).misses, 0.02);
 }
 
 TEST_F(ReadAheadTest, RandomFaultsFetchLittleElse) {
-  for (const uint32_t pages : {kPages, 2 * kFrames, kFrames + 1024}) {
+  for (const uint32_t pages : {kScanPages, 2 * kScanFrames, kScanFrames + 1024}) {
     const Counts counts = play(100'000, [&](uint32_t) { return dice_.below(pages); });
     EXPECT_LT(counts.fetched, counts.misses * 1.03) << pages;
   }
 }
 
 TEST_F(ReadAheadTest, OwnScanSparesTheHotPages) {
-  const auto hot = [&](uint32_t) { return dice_.below(kFrames / 2); };
+  const auto hot = [&](uint32_t) { return dice_.below(kScanFrames / 2); };
   play(200'000, hot);
-  play(kPages - kFrames, [](uint32_t step) { return kFrames + step; });
+  play(kScanPages - kScanFrames, [](uint32_t step) { return kScanFrames + step; });
   EXPECT_LT(play(10'000, hot).misses, 0.01);
 }
 
 TEST_F(ReadAheadTest, LoopThatFitsDisplacesDeadPages) {
-  play(200'000, [&](uint32_t) { return kFrames + dice_.below(2 * kFrames); });
-  const auto loop = [](uint32_t step) { return step % (kFrames / 2); };
-  play(30 * kFrames, loop);
-  EXPECT_LT(play(kFrames, loop).fetched, 0.05);
+  play(200'000, [&](uint32_t) { return kScanFrames + dice_.below(2 * kScanFrames); });
+  const auto loop = [](uint32_t step) { return step % (kScanFrames / 2); };
+  play(30 * kScanFrames, loop);
+  EXPECT_LT(play(kScanFrames, loop).fetched, 0.05);
 }
 
 TEST(FirstTouches, AreFilledAheadOnlyWhereTheyAreDense) {
@@ -113,11 +113,11 @@ TEST(FirstTouches, AreFilledAheadOnlyWhereTheyAreDense) {
   const auto run = must(cache->open_run({}, {}, now));
   Dice dice(1);
 
-  SimProcess dense(*run, kPages, now);
+  SimProcess dense(*run, kScanPages, now);
   uint32_t faults = 0;
-  for (uint32_t touch = 0; touch < 4 * kPages; ++touch)
-    faults += dense.touch(dice.below(kPages), now) > 0s ? 1 : 0;
-  EXPECT_LT(faults, kPages / 64);
+  for (uint32_t touch = 0; touch < 4 * kScanPages; ++touch)
+    faults += dense.touch(dice.below(kScanPages), now) > 0s ? 1 : 0;
+  EXPECT_LT(faults, kScanPages / 64);
 
   SimProcess sparse(*run, 1 << 24, now);
   for (int touch = 0; touch < 1000; ++touch) sparse.touch(dice.below(1 << 24), now);

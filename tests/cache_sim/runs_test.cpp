@@ -13,13 +13,13 @@ namespace {
 using bench::must;
 using Sweep = std::vector<PageRange>;
 
-constexpr uint32_t kFrames = 16384;
-constexpr uint32_t kPages = 10 * kFrames;
+constexpr uint32_t kRunFrames = 16384;
+constexpr uint32_t kRunPages = 10 * kRunFrames;
 
 // Runs of `pages`, each `apart` from the last.
 Sweep blocks(uint32_t pages, uint32_t apart, Page first = 0) {
   Sweep runs;
-  for (; first + pages <= kPages; first += apart) runs.push_back({first, pages});
+  for (; first + pages <= kRunPages; first += apart) runs.push_back({first, pages});
   return runs;
 }
 
@@ -34,7 +34,7 @@ class RunsTest : public testing::Test {
     double waits;  // Misses whose next page had not been fetched either.
   };
 
-  RunsTest() { read({{0, kPages}}); }
+  RunsTest() { read({{0, kRunPages}}); }
 
   Sweep shuffled(Sweep runs) {
     std::ranges::shuffle(runs, random_);
@@ -75,9 +75,9 @@ class RunsTest : public testing::Test {
 
   Instant now_{1h};
   Instant next_tick_;
-  std::unique_ptr<host::Cache> cache_ = must(host::Cache::create({.bytes = kFrames * kPageBytes}));
+  std::unique_ptr<host::Cache> cache_ = must(host::Cache::create({.bytes = kRunFrames * kPageBytes}));
   std::unique_ptr<host::CacheRun> run_ = must(cache_->open_run({}, {}, now_));
-  SimProcess process_{*run_, kPages, now_};
+  SimProcess process_{*run_, kRunPages, now_};
   std::mt19937 random_{1};
 };
 
@@ -123,14 +123,14 @@ TEST_F(RunsTest, ThatAreShortMakeNoScan) {
 TEST_F(RunsTest, AreNoLongerGuessedOnceMissesComeAlone) {
   learn(blocks(64, 64));
   const Counts counts = read(shuffled(blocks(1, 1)));
-  EXPECT_LT((counts.fetched - counts.misses) * kPages, kFrames);
+  EXPECT_LT((counts.fetched - counts.misses) * kRunPages, kRunFrames);
   const Counts later = read(shuffled(blocks(1, 1)));
   EXPECT_LT(later.fetched, 1.005 * later.misses);
 }
 
 TEST_F(RunsTest, GiveWayToAFlatScan) {
   learn(blocks(64, 64));
-  EXPECT_LT(read({{0, kPages}}).misses, 0.004);
+  EXPECT_LT(read({{0, kRunPages}}).misses, 0.004);
 }
 
 TEST_F(RunsTest, LeaveAReaderThatComesDownToAStream) {
@@ -153,7 +153,7 @@ TEST_F(RunsTest, InARepeatedOrderAreFetchedBeforeTheyBegin) {
 
 TEST_F(RunsTest, ThatLoopOverTwiceTheCacheKeepPartOfIt) {
   Sweep sweep = blocks(64, 64);
-  sweep.resize(2 * kFrames / 64);
+  sweep.resize(2 * kRunFrames / 64);
   sweep = shuffled(sweep);
   constexpr int kPasses = 16;
   double fetched = 0;

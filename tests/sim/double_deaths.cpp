@@ -6,7 +6,7 @@ namespace farfence::sim {
 namespace {
 
 constexpr Duration kRound = 40s;  // Enough for donors to come back, and to make two rescues in turn.
-constexpr Duration kLongestStall = 250ms;
+constexpr Duration kLongestDeathStall = 250ms;
 
 bool keeps_three(const Process& process) { return !process.has_exited && process.record->copies() == 3; }
 
@@ -52,7 +52,7 @@ void run_round(World& world, Mischief& mischief, bool daemon_is_away, bool is_la
     for (DonorNode* donor : domain) mischief.destroy(*donor, false, stage.draw(1s, 10s));
   }
   const Duration longest = work_for(world, 6s);
-  require(longest < kLongestStall || domains.size() < 4 || one_pauses || daemon_is_away,
+  require(longest < kLongestDeathStall || domains.size() < 4 || one_pauses || daemon_is_away,
           "three copies: with two domains gone, an access waits {:.3f} s", to_seconds(longest));
   stage.schedule.run_for(kRound - (stage.now() - struck));
   world.stir(0);

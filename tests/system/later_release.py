@@ -1,6 +1,6 @@
 """Makes up a later release, which adds a feature, a field and a message to each format.
 
-The edits find their places by the names of types and functions. Only the files that they concern are compiled, and
+The edits find their places by the names of types and functions. Only the units that they concern are compiled, and
 the rest comes from the build. later_release.h has what the daemons do with the additions.
 """
 
@@ -153,12 +153,15 @@ def compile_and_link(source, prefix):
     commands = [shlex.split(line.removeprefix(": && ").removesuffix(" && :")) for line in listed]
     objects, compilations = {}, []
     for words in filter(lambda words: "-c" in words, commands):
-        file = source.path / Path(words[-1]).relative_to(ROOT / "src")
-        if file in source.edited or CHANGED.search(file.read_text()):
-            new = objects[words[words.index("-o") + 1]] = f"{file}.o"
-            quick = [] if file.is_relative_to(source.path / "client") else ["-O0"]  # The library needs inlining.
+        parts = re.findall(rf'#include "{re.escape(str(ROOT))}/src/(.+)"', (BUILD / words[-1]).read_text())
+        files = [source.path / part for part in parts]
+        if any(file in source.edited or CHANGED.search(file.read_text()) for file in files):
+            unit = source.path / f"unit{len(objects)}.cpp"
+            unit.write_text("".join(f'#include "{file}"\n' for file in files))
+            new = objects[words[words.index("-o") + 1]] = f"{unit}.o"
+            quick = [] if parts[0].startswith("client/") else ["-O0"]  # The library needs inlining.
             options = [word.replace(f"{ROOT}/src", str(source.path)) for word in words[:words.index("-MD")]]
-            compilations.append([*options, *quick, "-g0", "-w", "-c", file, "-o", new])
+            compilations.append([*options, *quick, "-g0", "-w", "-c", unit, "-o", new])
     archives = {words[words.index("qc") + 1]: words for words in commands if "qc" in words}
     links = []
     for words in filter(lambda words: "-o" in words and "-c" not in words, commands):

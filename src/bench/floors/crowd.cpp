@@ -18,13 +18,13 @@
 namespace farfence::bench {
 namespace {
 
-constexpr uint32_t kPages = 4096;        // Of each service. It drops them all once it has read them all.
-constexpr uint32_t kDonorPages = 32768;  // Too many for the processor's caches.
-constexpr uint32_t kScatter = 2531;      // Odd, so multiplying by it visits every page once.
+constexpr uint32_t kServicePages = 4096;    // Of each service. It drops them all once it has read them all.
+constexpr uint32_t kDonorPages = 32768;     // Too many for the processor's caches.
+constexpr uint32_t kServiceScatter = 2531;  // Odd, so multiplying by it visits every page once.
 constexpr size_t kMostDonors = 4;
 constexpr size_t kCpusForEachPoller = 12;
 constexpr size_t kCpusToSpin = 6;
-constexpr Duration kThinkTime = 3us;
+constexpr Duration kServiceThinkTime = 3us;
 constexpr Duration kSettle = 200ms;
 
 // A reply is the page, and begins with its request.
@@ -181,15 +181,15 @@ class BareHost {
     for (Instant arrival = clock_now();; arrival += poisson_gap(dice, crowd_.rate)) {
       std::this_thread::sleep_until(arrival);
       for (uint64_t misses = 1 + dice.below(2); misses > 0; --misses) {
-        time_miss({index, step * kScatter % kPages});
-        if (++step % kPages == 0) madvise(pages_.data(), pages_.size_bytes(), MADV_DONTNEED);
+        time_miss({index, step * kServiceScatter % kServicePages});
+        if (++step % kServicePages == 0) madvise(pages_.data(), pages_.size_bytes(), MADV_DONTNEED);
       }
     }
   }
 
   void time_miss(Request request) const {
     Desk& desk = desks_[request.service];
-    const Instant start = clock_now() + kThinkTime;
+    const Instant start = clock_now() + kServiceThinkTime;
     spin_until(false, [&] { return clock_now() >= start; });
     if (wait_ == Wait::hinted) fetch(desk, request.page);
     const uint64_t found = *static_cast<const volatile uint64_t*>(pages_[request.page].data());
@@ -199,7 +199,7 @@ class BareHost {
 
   void on_fault(Desk& desk, const char* address) const {
     const auto* const page = reinterpret_cast<const Words*>(address);
-    if (page >= pages_.data() && page < pages_.data() + kPages) {
+    if (page >= pages_.data() && page < pages_.data() + kServicePages) {
       fetch(desk, page - pages_.data());
     } else {
       // A local fault that the kernel has to retry would be cut short by the signal each time.
@@ -224,7 +224,7 @@ class BareHost {
   const Crowd& crowd_;
   Wait wait_;
   bool share_cpus_ = crowd_.machines.host.size() < kCpusToSpin;
-  MappedArray<Words> pages_{kPages, Place::under_test};  // Each service has its own, at this address.
+  MappedArray<Words> pages_{kServicePages, Place::under_test};  // Each service has its own, at this address.
   MappedArray<Desk> desks_{crowd_.services, Place::local};
   std::vector<LoopbackSocket> donors_{share_cpus_ ? 1 : std::min(crowd_.machines.donors.size(), kMostDonors)};
   std::list<Child> services_;

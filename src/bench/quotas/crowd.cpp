@@ -9,9 +9,9 @@ namespace farfence::bench {
 namespace {
 
 constexpr size_t kCrowd = 48;
-constexpr size_t kServices = 32;  // They come first.
+constexpr size_t kCrowdServices = 32;  // They come first.
 constexpr double kLatencyWeight = 4;
-constexpr double kRate = 30'000;
+constexpr double kCrowdRate = 30'000;
 
 enum class Load : bool { steady, swinging };
 
@@ -47,9 +47,9 @@ std::vector<Program> services(const Experiment& experiment, Load load) {
        .other_hot = size(0.4)},
   };
   std::vector<Program> programs;
-  for (size_t i = 0; i < kServices; ++i) {
+  for (size_t i = 0; i < kCrowdServices; ++i) {
     Program& service = programs.emplace_back(kinds[i % kinds.size()]);
-    service.rate = kRate;
+    service.rate = kCrowdRate;
     service.writes = 0.05;
     service.latency = true;
     if (load == Load::swinging) service.period = 2 + static_cast<double>(i) / 8;
@@ -65,7 +65,7 @@ std::vector<Program> crowd(const Experiment& experiment, Load load) {
       programs.push_back({.name = name,
                           .shape = shape,
                           .pages = shares(experiment, size),
-                          .rate = shape == Shape::loop ? kRate / 8 : kRate,
+                          .rate = shape == Shape::loop ? kCrowdRate / 8 : kCrowdRate,
                           .threads = threads});
     }
   };
@@ -171,10 +171,10 @@ struct ServiceFigures {
 
 ServiceFigures service_figures(const std::vector<Program>& programs, const std::vector<double>& miss_ratios) {
   ServiceFigures figures;
-  for (size_t i = 0; i < kServices; ++i) {
+  for (size_t i = 0; i < kCrowdServices; ++i) {
     const double stall = stall_of(programs[i], miss_ratios[i]);
-    figures.slowdown *= std::pow(1 + stall, 1.0 / kServices);
-    figures.stall += stall / kServices;
+    figures.slowdown *= std::pow(1 + stall, 1.0 / kCrowdServices);
+    figures.stall += stall / kCrowdServices;
   }
   return figures;
 }

@@ -9,23 +9,27 @@
 namespace farfence::bench {
 namespace {
 
-constexpr double kServiceRate = 40'000;
+constexpr double kShapedServiceRate = 40'000;
 constexpr double kJobRate = 400'000;
-constexpr double kMostMisses = 5;  // Percent, in any second.
+constexpr double kMostMissPercent = 5;  // Percent, in any second.
 constexpr double kDeadBand = 1.0 / 64;
 constexpr int kShuffledScenes = 8;
 
-enum class Order : uint8_t { service_first, jobs_first, jobs_first_and_stopped };
+enum class Arrival : uint8_t { service_first, jobs_first, jobs_first_and_stopped };
 
 struct Scene {
   std::string label;
   Program service;
   std::vector<Program> jobs;
-  Order order{};
+  Arrival order{};
 };
 
 Program service_of(uint32_t pages) {
-  return {.name = "service", .shape = Shape::uniform, .pages = pages, .rate = kServiceRate, .latency = true};
+  return {.name = "service",
+          .shape = Shape::uniform,
+          .pages = pages,
+          .rate = kShapedServiceRate,
+          .latency = true};
 }
 
 Program job_of(Shape shape, uint32_t pages, uint32_t columns = 1) {
@@ -45,10 +49,10 @@ Outcome play(const Experiment& experiment, Scene scene) {
   const std::vector<Program> service{jobs.back()};
   jobs.pop_back();
 
-  const bool service_first = scene.order == Order::service_first;
+  const bool service_first = scene.order == Arrival::service_first;
   const auto testbed = service_first ? experiment.start(service, jobs) : experiment.start(jobs, service);
   testbed->run_for(5s);
-  if (scene.order == Order::jobs_first_and_stopped) {
+  if (scene.order == Arrival::jobs_first_and_stopped) {
     for (const Program& job : jobs) testbed->stop(job.name);
   }
   testbed->start(service_first ? jobs : service);
@@ -64,7 +68,7 @@ Findings judge_services(const Experiment& experiment, const std::vector<Scene>& 
     double worst = 0;
     for (Duration second{}; second + 1s <= experiment.duration; second += 1s)
       worst = std::max(worst, outcome.trace.between(second, second + 1s).miss_ratio(outcome.service));
-    findings.push_back({scene.label + ": worst second's misses, %", 100 * worst, kMostMisses});
+    findings.push_back({scene.label + ": worst second's misses, %", 100 * worst, kMostMissPercent});
     reversals = std::max(reversals, outcome.trace.most_reversals(experiment.frames(kDeadBand)));
   }
   findings.push_back({"most reversals of one quota", static_cast<double>(reversals)});
@@ -77,13 +81,13 @@ Scene draw_scene(const Experiment& experiment, Dice& dice) {
   const auto workers = static_cast<uint32_t>(dice.chance(0.5) ? 1 + dice.below(4) : 0);
   const double share = between(0.2, 0.7);
   Scene scene{.service = service_of(experiment.frames(share / (1 + workers))),
-              .order = dice.chance(0.5) ? Order::service_first : Order::jobs_first};
+              .order = dice.chance(0.5) ? Arrival::service_first : Arrival::jobs_first};
   scene.service.workers = workers;
   scene.service.rate *= between(0.5, 4);
   scene.service.buffer_pages = dice.chance(0.5) ? 16U << dice.below(6) : 0;
   scene.label =
       fmt::format("{:.0f}% in {}, buffers of {}, {}", 100 * share, 1 + workers, scene.service.buffer_pages,
-                  scene.order == Order::service_first ? "before" : "after");
+                  scene.order == Arrival::service_first ? "before" : "after");
 
   constexpr std::array<std::pair<Shape, const char*>, 4> kJobs{{{Shape::scan, "scan"},
                                                                 {Shape::columns, "columns"},
@@ -111,7 +115,7 @@ Scene draw_wider_scene(const Experiment& experiment, Dice& dice) {
   Program& service = scene.service;
   service.shape = shape;
   service.hot = service.pages / 2;
-  service.rate = kServiceRate * std::exp2(4 * dice.fraction() - 2);
+  service.rate = kShapedServiceRate * std::exp2(4 * dice.fraction() - 2);
   if (service.workers == 0 && dice.chance(0.5)) service.reserve_frames = service.pages / 4;
 
   for (uint64_t more = dice.below(6); more > 0; --more) {
@@ -148,7 +152,7 @@ Findings services_of_common_shapes(const Experiment& experiment) {
        {"48 columns", service_of(experiment.frames(0.7)), {wide, wide, wide}},
        {"buffers of 256 KiB", with_buffers(64), {random}},
        {"buffers of 4 MiB", with_buffers(1024), {random}},
-       {"a stopped job", service_of(experiment.frames(0.4)), {random}, Order::jobs_first_and_stopped}});
+       {"a stopped job", service_of(experiment.frames(0.4)), {random}, Arrival::jobs_first_and_stopped}});
 }
 
 Findings services_of_shuffled_shapes(const Experiment& experiment) {
@@ -176,7 +180,7 @@ Findings jobs_that_gain(const Experiment& experiment) {
     return std::vector{job_of(shape, experiment.frames(share))};
   };
   Program slow = job_of(Shape::uniform, experiment.frames(0.4));
-  slow.rate = kServiceRate / 2;
+  slow.rate = kShapedServiceRate / 2;
   const std::vector<Scene> scenes{
       {"random over 0.4, service of 0.7", fitting, job(Shape::uniform, 0.4)},
       {"random over 0.8, service of 0.7", fitting, job(Shape::uniform, 0.8)},

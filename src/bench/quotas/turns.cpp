@@ -4,7 +4,7 @@
 namespace farfence::bench {
 namespace {
 
-constexpr double kRate = 2'000'000;
+constexpr double kTurnTakersRate = 2'000'000;
 constexpr Duration kLook = 100ms;
 constexpr double kTarget = 1.3;
 constexpr double kPatience = 4;  // Times the jobs' time in sequence.
@@ -38,7 +38,7 @@ Finding against_sequence(const Experiment& experiment, const std::string& label,
 
 Findings jobs_that_thrash_together(const Experiment& experiment) {
   const auto job = [&](Shape shape, double share) {
-    return Program{.name = "job", .shape = shape, .pages = experiment.frames(share), .rate = kRate};
+    return Program{.name = "job", .shape = shape, .pages = experiment.frames(share), .rate = kTurnTakersRate};
   };
   const auto random = [&](double share) { return job(Shape::uniform, share); };
   const Program loop = job(Shape::loop, 0.75);

@@ -12,10 +12,10 @@ namespace farfence::bench {
 namespace {
 
 constexpr const char* kPartition = "store";
-constexpr uint64_t kCacheForEachScan = 32 * kMiB;
+constexpr uint64_t kCacheForEachScanner = 32 * kMiB;
 constexpr uint64_t kScannerBytes = 3 * kGiB;
 constexpr unsigned kGraphThreads = 4;
-constexpr Duration kRest = 1500ms;
+constexpr Duration kServerRest = 1500ms;
 constexpr double kRestingCores = 0.01;
 constexpr Duration kLongestNativeSave = 5min;
 constexpr uint64_t kWarmUpQueriesForEachFrame = 2;
@@ -80,7 +80,7 @@ class Twins {
     show_progress("waiting for the servers to rest");
     await("the servers to come to rest", [&] {
       const CpuUse use({native_.store->pid(), far_.store->pid()});
-      pause_for(kRest);
+      pause_for(kServerRest);
       return use.cores().value_or(0) < kRestingCores;
     });
   }
@@ -109,7 +109,7 @@ class Twins {
     show_progress("filling two scans");
     Jobs jobs(cluster_, setup_.seed);
     std::vector<JobSpec> specs = scans(2);
-    for (JobSpec& spec : specs) spec.limit_bytes = kCacheForEachScan;
+    for (JobSpec& spec : specs) spec.limit_bytes = kCacheForEachScanner;
     jobs.start(specs);
     Watch watch(jobs);
     const Answered far =
@@ -123,8 +123,9 @@ class Twins {
   void beside_scanner(double alone) {
     show_progress("starting the scanner");
     const Fd output = new_shared_file(0);
-    Process scanner(cluster_.run("scanner", 0, 4 * kCacheForEachScan) + Command{"sh", "-c", options_.scanner},
-                    output.get(), STDOUT_FILENO, Session::own);
+    Process scanner(
+        cluster_.run("scanner", 0, 4 * kCacheForEachScanner) + Command{"sh", "-c", options_.scanner},
+        output.get(), STDOUT_FILENO, Session::own);
     const auto insist_on_scanner = [&] {
       if (const auto ending = scanner.wait(0s))
         give_up("the scanner {}", ending->empty() ? "ended" : *ending);
@@ -224,7 +225,7 @@ class Twins {
 
   [[nodiscard]] ClusterOptions cluster_options() const {
     ClusterOptions cluster = setup_.cluster;
-    cluster.cache_bytes = ample_bytes() + (4 * kCacheForEachScan);
+    cluster.cache_bytes = ample_bytes() + (4 * kCacheForEachScanner);
     // A server maps more than it holds, and a snapshot's child commits as much again.
     const uint64_t server = options_.bytes + (options_.bytes / 2) + (256 * kMiB);
     const uint64_t beside = options_.scanner.empty() ? far_bytes_of(scans(2)) : kScannerBytes;

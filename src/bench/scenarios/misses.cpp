@@ -11,7 +11,7 @@
 namespace farfence::bench {
 namespace {
 
-constexpr Duration kSettle = 500ms;
+constexpr Duration kMissesSettle = 500ms;
 
 void make_room_for(ClusterOptions& cluster, uint64_t reserve_bytes) {
   cluster.cache_bytes = reserve_bytes + (reserve_bytes / 8) + (16 * kMiB);
@@ -24,7 +24,7 @@ Trial measure(Setup setup, const std::string& name, const JobSpec& spec) {
   const DividedCluster cluster(setup.cluster);
   Jobs jobs(cluster, setup.seed);
   jobs.start({spec});
-  jobs.run_for(kSettle);
+  jobs.run_for(kMissesSettle);
   Watch watch(jobs);
   jobs.run_for(setup.duration);
   Trial trial = watch.finish(name);
@@ -37,7 +37,7 @@ double goal_for(const WorkloadOptions& workload) {
   return workload.writes > 0 ? 380'000 : 600'000;
 }
 
-std::string summary_of(const Trial& trial) {
+std::string misses_summary(const Trial& trial) {
   const Report& report = trial.subject();
   return fmt::format(
       "{}: {:.0f}k misses/s hit {:.0f} miss {}/{} cores {:.1f}+{:.1f} own {:.1f} donor {:.1f}\n", trial.name,
@@ -66,7 +66,7 @@ Results run_misses(const Setup& setup, const Misses& misses) {
       results.figures.push_back({trial.name, "misses", Unit::per_second,
                                  trial.subject().per_second(trial.subject().misses), "goal",
                                  goal_for(spec.workload), at_least(1), trial.cores()});
-      results.summary += summary_of(trial);
+      results.summary += misses_summary(trial);
     }
   }
   return results;

@@ -10,7 +10,7 @@
 namespace farfence::cli {
 namespace {
 
-constexpr Duration kPoll = 200ms;
+constexpr Duration kResizePoll = 200ms;
 constexpr Duration kReport = 2s;
 constexpr Duration kHeardWithin = 1s;  // Several heartbeats.
 
@@ -45,7 +45,7 @@ Result<> begin_shrinking(Fleet& fleet, const Survey& survey, const Node& donor, 
 // Interrupting it changes nothing.
 Result<int> watch(Fleet& fleet, const Node& donor, uint64_t bytes) {
   std::vector<Node> watched{donor};
-  for (Instant reported = clock_now();; std::this_thread::sleep_for(kPoll)) {
+  for (Instant reported = clock_now();; std::this_thread::sleep_for(kResizePoll)) {
     fleet.refresh(watched);
     const Node& current = watched.front();
     if (!current.status) return fail("{} stopped answering: {}", donor.name, current.status.error());

@@ -8,7 +8,7 @@
 namespace farfence::cli {
 namespace {
 
-constexpr Duration kPoll = 100ms;
+constexpr Duration kSettingPoll = 100ms;
 constexpr Duration kPatience = 10s;  // Without progress.
 
 // What other runs have yet to give up, for a smaller cache and for the reservations that were given.
@@ -29,7 +29,7 @@ uint64_t bytes_awaited(const Node& host, const Settings& settings, bool shrinks)
 Result<int> watch(Fleet& fleet, const Node& before, const Settings& settings) {
   std::vector<Node> watched{before};
   uint64_t least = UINT64_MAX;
-  for (Instant progress = clock_now();; std::this_thread::sleep_for(kPoll)) {
+  for (Instant progress = clock_now();; std::this_thread::sleep_for(kSettingPoll)) {
     fleet.refresh(watched);
     const Node& host = watched.front();
     if (!host.status)

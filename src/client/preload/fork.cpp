@@ -34,7 +34,7 @@ constexpr int kAttemptsWithOneDaemon = 4;
 
 // Between fork_through_libc and the system call that libc makes for it.
 enum class Attempt : uint8_t { must_wait, may_give_up, gave_up };
-[[gnu::tls_model("initial-exec")]] constinit thread_local Attempt attempt = Attempt::must_wait;
+[[gnu::tls_model("initial-exec")]] constinit thread_local Attempt fork_attempt = Attempt::must_wait;
 [[gnu::tls_model("initial-exec")]] constinit thread_local uint64_t callers_unblocked = 0;
 
 constinit std::atomic<bool> has_own_supervisor = false;
@@ -89,7 +89,7 @@ void adopt_or_end(Attachment& attachment, Birth& birth, long parent) {
 // ---- The parent.
 
 long give_up() {
-  attempt = Attempt::gave_up;
+  fork_attempt = Attempt::gave_up;
   return -EAGAIN;
 }
 
@@ -310,13 +310,13 @@ std::optional<Message> why_socket_is_hidden(const char* socket) {
 int fork_through_libc(Attachment& attachment, int (*libcs_fork)()) {
   constexpr int kMostRepeats = 8;
   const int programs_errno = errno;
-  const Attempt outer = attempt;  // A signal's handler may fork too.
+  const Attempt outer = fork_attempt;  // A signal's handler may fork too.
   for (int repeats = 0; await_repairs(attachment); ++repeats) {
-    attempt = repeats < kMostRepeats ? Attempt::may_give_up : Attempt::must_wait;
+    fork_attempt = repeats < kMostRepeats ? Attempt::may_give_up : Attempt::must_wait;
     callers_unblocked = ~change_signal_mask(SIG_BLOCK, 0);
     const int result = libcs_fork();
     callers_unblocked = 0;
-    if (std::exchange(attempt, outer) != Attempt::gave_up || result >= 0) return result;
+    if (std::exchange(fork_attempt, outer) != Attempt::gave_up || result >= 0) return result;
     errno = programs_errno;
   }
   errno = ENOMEM;
@@ -336,7 +336,8 @@ std::optional<long> handle_fork(Attachment& attachment, SystemCall& call) {
   // Other callers may have no thread-locals.
   const bool is_libcs = arguments[0] == (CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID | SIGCHLD);
   if (is_libcs && current_attachment() != nullptr) undo_libcs_block_of_requests_to_end();
-  const bool may_give_up = is_libcs && std::exchange(attempt, Attempt::must_wait) == Attempt::may_give_up;
+  const bool may_give_up =
+      is_libcs && std::exchange(fork_attempt, Attempt::must_wait) == Attempt::may_give_up;
   if (!may_give_up && !await_repairs(attachment)) return -ENOMEM;
   const auto begin = may_give_up ? channel::Call::fork_try : channel::Call::fork_begin;
   const uintptr_t childs_stack = std::exchange(arguments[1], 0);

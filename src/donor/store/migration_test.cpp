@@ -170,11 +170,11 @@ const std::vector<Words> kStoreOf050{{0, 1, 0x65636e6566726166},
                                      {1651719, 1, 0x8b20965d7db8ec8f},
                                      {1656320, 512, 0xd1d1d1d1d1d1d1d1}};
 
-constexpr CallerId kHost{1};
+constexpr CallerId kEarlierHost{1};
 constexpr off_t kEarlierLength = 129 * kPageBytes + kPageBytes + 64 * sizeof(layout::Body);
 
 void expect_page(const Store& store, wire::CopyId copy, uint16_t offset, wire::Version version,
-                 const CallerId& owner = kHost) {
+                 const CallerId& owner = kEarlierHost) {
   wire::PageItem item{.copy = copy, .offset = offset};
   wire::SealedPage page{};
   store.read(owner, 0, item, page);
@@ -213,15 +213,15 @@ class EarlierStore : public testing::TestWithParam<std::string_view> {
     const bool is_latest = GetParam() == "0.5.0";
     EXPECT_EQ(std::tuple(store->identity(), store->committed_extents()),
               std::tuple(0x1234567, is_latest ? 6 : 4));
-    EXPECT_TRUE(store->draining() && store->joined(kHost, 5));
-    store->separate({kHost, 2});
+    EXPECT_TRUE(store->draining() && store->joined(kEarlierHost, 5));
+    store->separate({kEarlierHost, 2});
     for (const wire::CopyId copy : {1, 2}) {
       expect_page(*store, copy, 0, 10);
       expect_page(*store, copy, 1023, 11);
     }
     expect_page(*store, 3, 7, 12);
     if (is_latest) {
-      const wire::Holding rescue = store->holdings_after({kHost, 4}).at(0);
+      const wire::Holding rescue = store->holdings_after({kEarlierHost, 4}).at(0);
       EXPECT_EQ(rescue.ticket, 0x40002);
       expect_page(*store, rescue.copy, 1, 13);
       const OwnerSummary ended = store->owners().at(1);
@@ -264,7 +264,7 @@ TEST_P(EarlierStore, OpensWholeAndStaysSo) {
 
 TEST_P(EarlierStore, OnlyTicketsThatManyExtentsSharedAreChanged) {
   open();
-  const auto held = store->holdings_after({kHost, 0});
+  const auto held = store->holdings_after({kEarlierHost, 0});
   EXPECT_EQ(held.at(0).ticket == held.at(2).ticket, GetParam() != "0.3.0");
   EXPECT_EQ(held.at(0).ticket == 0x40000, GetParam() != "0.3.0");
 }
@@ -287,7 +287,7 @@ TEST_P(LatestEarlierStore, ADamagedPageDoesNotBecomeASoundOne) {
   constexpr off_t kFirstPage = 130 * kPageBytes + sizeof(layout::Body) + sizeof(layout::Body::labels);
   ASSERT_EQ(pwrite(open_locked(path)->get(), "x", 1, kFirstPage), 1);
   open();
-  EXPECT_EQ(store->versions({kHost, 1})[0], 0);
+  EXPECT_EQ(store->versions({kEarlierHost, 1})[0], 0);
   expect_page(*store, 1, 1023, 11);
 }
 

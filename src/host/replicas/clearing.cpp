@@ -10,7 +10,7 @@ namespace {
 using wire::Need;
 
 constexpr size_t kDeparturesAtOnce = 16;
-constexpr size_t kExtentsAtOnce = 1024;  // Faults wait meanwhile.
+constexpr size_t kExtentsInAStep = 1024;  // Faults wait meanwhile.
 constexpr Duration kPoll = 5ms;
 // A shortfall that nothing can end may last for days. So a walk that finds nothing is followed by a rest.
 constexpr Duration kLeastRest = 100ms;
@@ -46,7 +46,7 @@ Duration Clearing::walk(Instant now) {
   if (shortfalls.excess == 0) stuck_.clear();
   if (shortfalls.donors.empty()) return kPoll;
   const auto& extents = map_.open_extents();
-  for (size_t left = kExtentsAtOnce; left != 0 && departures_.size() < kDeparturesAtOnce; --left) {
+  for (size_t left = kExtentsInAStep; left != 0 && departures_.size() < kDeparturesAtOnce; --left) {
     last_considered_ = next_in_ring(extents, last_considered_);
     considered_in_vain_ = consider(last_considered_, shortfalls, now) ? 0 : considered_in_vain_ + 1;
     if (considered_in_vain_ < extents.size()) continue;

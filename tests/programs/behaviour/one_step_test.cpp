@@ -53,7 +53,7 @@ void map_file_over(Bytes bytes, int file) {
   must(reinterpret_cast<long>(mmap(bytes.data(), bytes.size(), kReadWrite, MAP_SHARED | MAP_FIXED, file, 0)));
 }
 
-void move_over(Bytes from, Bytes to, int flags = 0) {
+void remap_over(Bytes from, Bytes to, int flags = 0) {
   must(reinterpret_cast<long>(mremap(from.data(), from.size(), to.size(), kMoveTo | flags, to.data())));
 }
 
@@ -99,7 +99,7 @@ TEST_P(OneStep, MremapReplacesATable) {
   in_rounds(200, [&](uint64_t round) {
     const Bytes next = stamped(map(kTableBytes), round);
     if (round % 4 == 0) protect(next, PROT_READ);
-    move_over(next, live);
+    remap_over(next, live);
   });
 }
 
@@ -112,7 +112,7 @@ TEST_P(OneStep, OtherCallsGoOnBesideALongMremap) {
       Bytes own = stamped(map(8 * kPage), 1000);
       if (moves) {
         const Bytes former = std::exchange(own, map(8 * kPage));
-        move_over(former, own);
+        remap_over(former, own);
       }
       protect(own, PROT_READ);
       EXPECT_EQ(first_word(own, 7).load(), 1000);
@@ -121,7 +121,7 @@ TEST_P(OneStep, OtherCallsGoOnBesideALongMremap) {
   };
   const std::array others{churn(false), churn(false), churn(true)};
   in_rounds(5, [&](uint64_t round) {
-    move_over(stamped(map(kBytes), round), live);
+    remap_over(stamped(map(kBytes), round), live);
     for (size_t page = 0; page < page_count(live); ++page) ASSERT_EQ(first_word(live, page).load(), round);
   });
 }
@@ -129,7 +129,7 @@ TEST_P(OneStep, OtherCallsGoOnBesideALongMremap) {
 TEST_P(OneStep, MremapReplacesALocalTable) {
   const Bytes live = stamped(map(kTableBytes, kReadWrite, MAP_32BIT), 1);
   const Reader reader(live);
-  in_rounds(100, [&](uint64_t round) { move_over(stamped(map(kTableBytes), round), live); });
+  in_rounds(100, [&](uint64_t round) { remap_over(stamped(map(kTableBytes), round), live); });
 }
 
 TEST_P(OneStep, FilesAndFarMemoryReplaceEachOther) {
@@ -137,7 +137,7 @@ TEST_P(OneStep, FilesAndFarMemoryReplaceEachOther) {
   const Bytes contents = map(kTableBytes);
   const Reader reader(live);
   in_rounds(150, [&](uint64_t round) {
-    if (round % 3 == 0) return move_over(stamped(map(kTableBytes), round), live);
+    if (round % 3 == 0) return remap_over(stamped(map(kTableBytes), round), live);
     const int file = file_holding(stamped(contents, round));
     map_file_over(live, file);
     close(file);
@@ -170,7 +170,7 @@ TEST_P(OneStep, MremapTakesCountersAwayWithEveryAddition) {
     std::this_thread::sleep_for(500us);
     const Bytes taken = map(kTableBytes);
     if (round % 2 == 0) unmap(taken);
-    move_over(live, taken, MREMAP_DONTUNMAP);
+    remap_over(live, taken, MREMAP_DONTUNMAP);
     count(taken);
     unmap(taken);
   });
@@ -197,7 +197,7 @@ TEST_P(OneStep, MovedPagesAreReadOrRefused) {
       zeros += word == 0 ? 1 : 0;
   });
   in_rounds(200, [&](uint64_t round) {
-    move_over(places[(round + 1) % 2], places[round % 2]);
+    remap_over(places[(round + 1) % 2], places[round % 2]);
     map_over(places[(round + 1) % 2], PROT_NONE);
   });
   reader = {};
@@ -305,7 +305,7 @@ TEST(MremapDuringDirectRead, KeepsTheReadOrFails) {
   const auto here = reinterpret_cast<uintptr_t>(__builtin_frame_address(0));
   auto* padding = static_cast<volatile char*>(alloca(((here - room) % kPage) + kPage));
   *padding = 1;
-  move_over(from, to);
+  remap_over(from, to);
   *padding = 2;
 }
 

@@ -22,7 +22,7 @@ namespace {
 
 PAGED_SUITE(Process);
 
-constexpr int kNobody = 65534;
+constexpr int kOrdinaryUser = 65534;
 
 // Paging, mapping and forking all still work.
 void expect_served(Bytes block) {
@@ -79,19 +79,19 @@ TEST_P(Process, HandlesEverySignalAndGetsNone) {
   expect_served(placed_block(1));
 }
 
-Bytes handlers_block;
+Bytes storms_block;
 std::atomic<size_t> signals_handled;
 
-void rewrite_next_page(int) { fill(pages(handlers_block, signals_handled++ * 37 % kBlockPages), 1); }
+void rewrite_next_page(int) { fill(pages(storms_block, signals_handled++ * 37 % kBlockPages), 1); }
 
 TEST_P(Process, PagesUnderAStormOfSignalsOnAFarStack) {
   const Bytes stack = placed_block(3);
   const stack_t alternate{stack.data(), 0, stack.size()};
   must(sigaltstack(&alternate, nullptr));
   const Bytes block = placed_block(1);
-  handlers_block = map_apart(kBlockPages * kPage);
-  fill(handlers_block, 1);
-  place(handlers_block);
+  storms_block = map_apart(kBlockPages * kPage);
+  fill(storms_block, 1);
+  place(storms_block);
   struct sigaction action{};
   action.sa_handler = rewrite_next_page;
   action.sa_flags = SA_ONSTACK;
@@ -102,7 +102,7 @@ TEST_P(Process, PagesUnderAStormOfSignalsOnAFarStack) {
   }
   expect_served(block);
   while (signals_handled == 0) press();
-  EXPECT_HOLDS(handlers_block, 1);
+  EXPECT_HOLDS(storms_block, 1);
 }
 
 TEST(Signals, StopAndContinueDuringFaults) {
@@ -125,8 +125,8 @@ TEST(Children, NoneButTheProgramsOwn) {
 
 void drop_privileges() {
   must(setgroups(0, nullptr));
-  must(setgid(kNobody));
-  must(setuid(kNobody));
+  must(setgid(kOrdinaryUser));
+  must(setuid(kOrdinaryUser));
 }
 
 TEST_P(Process, DropsPrivileges) {
@@ -149,7 +149,7 @@ TEST(Privileges, AnyThreadThatKeepsThemIsConfined) {
   drop_privileges();
   const long own_filters = status_field("/proc/self", "Seccomp_filters:");
   for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
-    EXPECT_TRUE(status_field(task, "Uid:") == kNobody ||
+    EXPECT_TRUE(status_field(task, "Uid:") == kOrdinaryUser ||
                 status_field(task, "Seccomp_filters:") > own_filters);
   }
 }

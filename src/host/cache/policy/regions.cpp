@@ -14,7 +14,7 @@ constexpr uint64_t kRegionsAwaited = 3;
 constexpr Duration kLongestLife = 2s;  // Of a guess.
 constexpr Duration kReadWithin = 50ms;
 constexpr int kDrawsForMarker = 32;
-constexpr size_t kRunsRemembered = 64;
+constexpr size_t kRecentRuns = 64;
 constexpr int kRunsToWatch = 2;
 constexpr int kErrorsToStart = 4;  // Its credit must be able to pay for so many.
 constexpr int kEagerCredit = 2;    // To start. It doubles with each false start.
@@ -102,7 +102,7 @@ void Regions::watch(Page region, PageRange wanted) {
   if (std::ranges::count(watched_, region, &Guess::region) != 0) return;
   // A few lone misses can pass for runs, and would put the region in the wrong place in the course.
   recent_runs_.push_back(region);
-  if (recent_runs_.size() > kRunsRemembered) recent_runs_.pop_front();
+  if (recent_runs_.size() > kRecentRuns) recent_runs_.pop_front();
   if (std::ranges::count(recent_runs_, region) < kRunsToWatch) return;
   const std::optional<uint64_t> step = course_.enter(region);
   watched_.push_back({region, now_, step ? draw_marker(region, wanted) : std::nullopt, {step.value_or(0)}});

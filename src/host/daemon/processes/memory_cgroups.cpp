@@ -18,7 +18,7 @@ constexpr Duration kSurveyEvery = 1s;
 constexpr Duration kShortestLook = 50ms;
 constexpr double kFastestBytesPerSecond = 2e9;
 // For neighbours to make room for a reservation.
-constexpr Duration kPatience = 2s;
+constexpr Duration kCgroupPatience = 2s;
 constexpr uint64_t kRoomOutOfSight = frames_in(64 << 20);
 constexpr const char* kJustStarting = "the host daemon is just starting; try again";
 
@@ -148,11 +148,11 @@ void MemoryCgroups::take_in(const Tenant& tenant) {
 Result<> MemoryCgroups::await_room(const Tenant& tenant) {
   constexpr Duration kStep = 5ms;
   uint64_t least = kUnlimited;
-  for (Duration left = kPatience;; left -= kStep, std::this_thread::sleep_for(kStep)) {
+  for (Duration left = kCgroupPatience;; left -= kStep, std::this_thread::sleep_for(kStep)) {
     take_in(tenant);
     const std::optional<Obstacle> obstacle = obstacle_to(tenant.run);
     if (!obstacle) return {};
-    if (obstacle->frames < least) left = kPatience;
+    if (obstacle->frames < least) left = kCgroupPatience;
     least = std::min(least, obstacle->frames);
     if (left <= 0s) return tl::unexpected(obstacle->reason);
   }
@@ -328,7 +328,7 @@ void MemoryCgroups::look_at(Group& group, Instant now) const {
     room = plan.rooms[i++];
     // It evicts nothing below its reservation, so it must not wait for ever for frames that do not come.
     if (const uint64_t reach = holding.allowance + plan.left.all;
-        reach < room.reserved && group.awaited_since < now - kPatience) {
+        reach < room.reserved && group.awaited_since < now - kCgroupPatience) {
       room.now = reach;
       room.is_short = true;
     }
