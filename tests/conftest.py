@@ -6,7 +6,7 @@ import pytest
 
 from local_cluster import Cluster
 
-pytest_plugins = ["guest_machine", "known_bugs"]
+pytest_plugins = ["guest_machine", "known_bugs", "scheduling"]
 
 # Since 3.12, Python warns of farfence's threads at a fork.
 os.environ["PYTHONWARNINGS"] = "ignore:This process:DeprecationWarning"

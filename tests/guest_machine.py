@@ -20,9 +20,9 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import BUILD, execute
+from local_cluster import BUILD, CACHE, execute
 
-KERNELS = Path(os.environ.get("FARFENCE_KERNELS", BUILD / "kernels"))
+KERNELS = Path(os.environ.get("FARFENCE_KERNELS", CACHE / "kernels"))
 REPORTS = os.environ.get("FARFENCE_GUEST_REPORTS")  # Set only in the guest.
 # Under Debian 12's QEMU, one core can meet the breakpoint with which another is patching the kernel's code.
 EMULATORS_FAULT = "Oops: int3"

@@ -12,6 +12,8 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("FARFENCE_BUILD", ROOT / "build"))
+# What outlives a checkout.
+CACHE = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "farfence"
 FARFENCE = BUILD / "bin" / "farfence"
 # Set by `scripts/test starved`. Daemons then get so little processor time that waits must be longer.
 STARVED = "FARFENCE_STARVED" in os.environ
