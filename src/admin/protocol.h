@@ -44,7 +44,7 @@ inline std::string to_text(const Json& json, int indent = -1) {
   return json.dump(indent, ' ', false, Json::error_handler_t::replace);
 }
 
-// A name as it arrives at the other end. Operators know it only in this form, so compare names by it.
+// A name as it arrives at the other end.
 inline std::string as_sent(std::string_view name) { return Json::parse(to_text(Json(name))); }
 
 }  // namespace farfence::admin

@@ -24,7 +24,7 @@ constexpr Duration kAnswersLast = 1s;     // As grounds for freeing a rescue.
 // The first round begins anywhere, so that a donor that keeps restarting comes to every host.
 Rescuer::Rescuer(const Name& failure_domain, Address address, Store& store, const Directory& directory,
                  const HostProgress& progress, const Syncer& syncer, const Taker& taker, const Demand& demand)
-    : domain_(wire::digest_of(failure_domain.view())),
+    : domain_(wire::domain_named(failure_domain.view())),
       address_(address),
       store_(store),
       directory_(directory),
@@ -131,7 +131,7 @@ void Rescuer::on_surveyed(Address from, const wire::Header& header, wire::Reader
   peer.unanswered_since = kNever;
   if (!survey_ || header.id != survey_id() || peer.answer) return;
   peer.answer = *answer;
-  peer.domain = wire::digest_of(answer->failure_domain.view());
+  peer.domain = wire::domain_named(answer->failure_domain.view());
   if (std::exchange(peer.pages_pulled, answer->pages_pulled) != answer->pages_pulled) peer.pulled_at = now;
   for (const Holding& holding : rest.take<Holding>(header.count))
     survey_->others.insert({holding.ticket, {holding, from, peer.domain}});

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/dice.h"
+#include "base/names.h"
 #include "base/text.h"
 #include "base/time.h"
 #include "wire/losses.h"
@@ -94,10 +95,15 @@ struct DonorInfo {
   uint64_t repairs_due = 0;
 };
 
-constexpr uint32_t digest_of(std::string_view failure_domain) {
+constexpr uint32_t digest_of(std::string_view text) {
   uint64_t digest = 0;
-  for (const char letter : failure_domain) digest = scramble(digest + static_cast<uint8_t>(letter));
+  for (const char letter : text) digest = scramble(digest + static_cast<uint8_t>(letter));
   return static_cast<uint32_t>(digest);
+}
+
+// Equal for donors that may fail together. It is never sent, so releases need not agree on it.
+inline uint32_t domain_named(std::string_view failure_domain) {
+  return digest_of(plain_name(failure_domain));
 }
 
 enum class Drain : uint32_t { none, under_way, done };
@@ -108,7 +114,7 @@ struct DonorRow {
   uint64_t identity = 0;
   uint64_t version = 0;
   uint32_t configured_extents = 0;  // Zero if the store has moved to another address.
-  uint32_t domain_digest = 0;
+  uint32_t domain_digest = 0;       // Of the name's bytes, since every release must make the same row.
   Drain drain = Drain::none;
   uint32_t keeps_room_for_domain = 0;
 

@@ -1,6 +1,7 @@
 // set-host: changing a running host's cache and its configured reservations.
 #include <thread>
 
+#include "base/names.h"
 #include "base/units.h"
 #include "cli/commands/commands.h"
 #include "cli/fleet/fleet.h"
@@ -18,8 +19,8 @@ uint64_t bytes_awaited(const Node& host, const Settings& settings, bool shrinks)
     resident += partition.at("resident_bytes").get<uint64_t>();
   uint64_t awaited = shrinks ? resident - std::min(resident, count_of(host, "cache_bytes")) : 0;
   for (const Json& one : list_of(host, "short_reservations")) {
-    if (std::ranges::count(settings.all<WrittenReservation>("reserve"), one.at("name").get<std::string>(),
-                           &WrittenReservation::name) != 0)
+    const auto is_it = [&](const auto& given) { return same_name(given.name, one.value("name", "")); };
+    if (std::ranges::any_of(settings.all<WrittenReservation>("reserve"), is_it))
       awaited += one.at("promised_bytes").get<uint64_t>() - one.at("reserved_bytes").get<uint64_t>();
   }
   return awaited;

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/names.h"
 #include "base/units.h"
 #include "cli/fleet/keys_behind.h"
 #include "cli/fleet/objections.h"
@@ -506,6 +507,7 @@ Json describe(const Node& node, Json if_silent) {
   Json entry = node.status.value_or(std::move(if_silent));
   entry.erase("members");
   entry["name"] = node.name;
+  if (entry.contains("failure_domain")) entry["failure_domain"] = trimmed(entry.value("failure_domain", ""));
   entry["address"] = net::to_string(node.address);
   if (!node.status) {
     entry["state"] = "down";

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/names.h"
+
 namespace farfence::cli {
 namespace {
 
@@ -45,7 +47,7 @@ NamedRuns::Names NamedRuns::choose(const Json& host, const Names& earlier, size_
     for (const Json& partition : host.at(list)) {
       const std::string name = partition.at("name");
       const auto fits = [&](const std::string& pattern) {
-        return fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
+        return fnmatch(plain_name(pattern).c_str(), plain_name(name).c_str(), 0) == 0;
       };
       if (std::ranges::any_of(patterns_, fits))
         in_order.emplace(partition.value("class", "") != "latency", !earlier.contains(name), name);

@@ -33,7 +33,7 @@ void object_to_ailing_partners(const Survey& survey, const Node& donor,
 }
 
 uint32_t domain_of(const Node& donor) {
-  return wire::digest_of(donor.status->at("failure_domain").get<std::string>());
+  return wire::domain_named(donor.status->at("failure_domain").get<std::string>());
 }
 
 wire::Reserved reserved_in(const Survey& survey) {

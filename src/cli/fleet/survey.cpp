@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/geometry.h"
+#include "base/names.h"
 #include "base/units.h"
 #include "net/address.h"
 
@@ -45,7 +46,8 @@ std::map<std::string, std::set<std::string>> addresses_of_hosts(const Survey& su
 auto is_about(const Node& node) {
   return [&node, address = Json(net::to_string(node.address))](const Json& entry) {
     if (!node.identity.empty()) return entry.at("identity") == node.identity;
-    return entry.at("address") == address && (node.address != Address{} || entry.at("name") == node.name);
+    return entry.at("address") == address &&
+           (node.address != Address{} || same_name(entry.value("name", ""), node.name));
   };
 }
 
@@ -66,10 +68,10 @@ void drop_left_addresses(std::vector<Node>& hosts,
 // A host that runs keeps its plain name.
 void tell_namesakes_apart(std::vector<Node>& hosts) {
   std::map<std::string, size_t> bearers;
-  for (const Node& host : hosts) ++bearers[host.name];
+  for (const Node& host : hosts) ++bearers[plain_name(host.name)];
   for (Node& host : hosts) {
     if (host.status || host.local_pid || host.identity.empty()) continue;
-    if (host.name.empty() || bearers[host.name] > 1) host.name += "@" + host.identity;
+    if (host.name.empty() || bearers[plain_name(host.name)] > 1) host.name += "@" + host.identity;
   }
 }
 
@@ -81,12 +83,13 @@ std::vector<std::string> silent_paths(const Survey& survey, double least_uptime,
   };
   std::vector<std::string> cuts;
   for (const Node& witness : survey.donors | std::views::filter(counts)) {
-    std::set<std::string> heard{witness.name};
+    std::set<std::string> heard{plain_name(witness.name)};
     for (const Json& entry : list_of(witness, "donors")) {
-      if (entry.value("seconds_since_heard", 0.0) <= kSilentSeconds) heard.insert(entry.at("name"));
+      if (entry.value("seconds_since_heard", 0.0) <= kSilentSeconds)
+        heard.insert(plain_name(entry.value("name", "")));
     }
     for (const Node& other : survey.donors | std::views::filter(counts)) {
-      if (!heard.contains(other.name)) cuts.push_back(witness.name + " to " + other.name);
+      if (!heard.contains(plain_name(other.name))) cuts.push_back(witness.name + " to " + other.name);
     }
   }
   return cuts;
@@ -219,7 +222,7 @@ std::vector<Node> accepting_donors(const Survey& survey, const Node* except) {
 
 size_t failure_domains_of(const std::vector<Node>& donors) {
   std::set<std::string> domains;
-  for (const Node& donor : donors) domains.insert(donor.status->at("failure_domain"));
+  for (const Node& donor : donors) domains.insert(plain_name(donor.status->value("failure_domain", "")));
   return domains.size();
 }
 
@@ -229,8 +232,8 @@ Result<const Node*> find_node(const std::vector<Node>& nodes, const std::string&
   std::vector<std::string> names;
   for (const Node& node : nodes) {
     names.push_back(node.name);
-    if (node.name != admin::as_sent(name) && net::to_string(node.address) != name &&
-        (name.empty() || node.identity != name))
+    if (!same_name(node.name, name) && !same_name(net::to_string(node.address), name) &&
+        (node.identity.empty() || !same_name(node.identity, name)))
       continue;
     if (found != nullptr)
       return fail("{} is the name of both {} and {}; give the address", name, found->address, node.address);

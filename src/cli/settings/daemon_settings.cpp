@@ -39,7 +39,12 @@ std::string machine_name() {
 // Containers have names of their own, and machines may all have one name. But a store lasts only as long as
 // its kernel, so it does not matter that this changes at a reboot.
 Result<std::string> failure_domain_from(const Settings& settings) {
-  if (settings.has("failure-domain")) return settings.get("failure-domain");
+  if (settings.has("failure-domain")) {
+    // Untrimmed, or hosts of 0.6.1 would split a rack whose donors all have the same stray space.
+    const std::string written = settings.texts("failure-domain").back();
+    if (admin::as_sent(written) != written) return settings.blame("failure-domain", "the name is not UTF-8");
+    return written.size() <= Name::kCapacity ? written : settings.get("failure-domain");
+  }
   constexpr const char* kBootId = "/proc/sys/kernel/random/boot_id";
   struct statfs file_system{};
   const std::string boot = word_in(kBootId);

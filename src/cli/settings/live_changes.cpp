@@ -4,12 +4,13 @@
 
 #include "admin/protocol.h"
 #include "base/durable_file.h"
+#include "base/names.h"
 #include "cli/settings/daemon_settings.h"
 
 namespace farfence::cli {
 namespace {
 
-std::string key_of(const std::string& run) { return "reservation " + run; }
+std::string key_of(const std::string& run) { return plain_name("reservation " + run); }
 
 std::map<std::string, std::string> reservations_in(const Settings& settings) {
   std::map<std::string, std::string> by_key;
@@ -47,7 +48,7 @@ Result<LiveChanges> LiveChanges::read(const Settings& configured) {
     return fail("cannot read {}: {}; remove it to go back to the configured cache", live.path_.string(),
                 error.what());
   }
-  live.changes_ = live.saved_;
+  for (const auto& [key, change] : live.saved_) live.changes_[plain_name(key)] = change;
   std::erase_if(live.changes_, [&](const auto& change) {
     const auto& [from, to] = change.second;
     return from != live.texts_[change.first] || from == to;

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/names.h"
 #include "base/text.h"
 #include "base/units.h"
 #include "net/address.h"
@@ -39,9 +40,10 @@ Result<uint64_t> parse_size_option(const std::string& text) {
   return bytes;
 }
 
-Result<std::string> parse_name(const std::string& text) {
-  if (text.empty() || text.size() > Name::kCapacity || text.find('\0') != std::string::npos) {
-    return fail("a name has 1 to {} bytes, none of them zero", Name::kCapacity);
+Result<std::string> parse_name(const std::string& written) {
+  const std::string text = trimmed(written);
+  if (plain_name(text).empty() || text.size() > Name::kCapacity || text.find('\0') != std::string::npos) {
+    return fail("a name has 1 to {} bytes, none of them zero, and is not blank", Name::kCapacity);
   }
   return text;
 }
@@ -60,7 +62,7 @@ Result<std::string> parse_choice(const std::string& text, std::string_view choic
 Result<WrittenReservation> parse_reservation(std::string text) {
   const size_t equals = text.rfind('=');
   if (equals == std::string::npos) return fail("'{:.64}' is not NAME=SIZE", text);
-  const auto name = parse_name(std::string(absl::StripAsciiWhitespace(text.substr(0, equals))));
+  const auto name = parse_name(text.substr(0, equals));
   FARFENCE_TRY(name);
   uint64_t copies = 0;
   if (const size_t colon = text.find(':', equals); colon != std::string::npos) {
@@ -77,7 +79,8 @@ Result<WrittenReservation> parse_reservation(std::string text) {
   const auto room = parse_size_option(plus == at ? "0" : text.substr(plus + 1, at - plus - 1));
   FARFENCE_TRY(room);
   if (*bytes == 0) return fail("'{:.64}' reserves nothing; give it a size, or leave it out", text);
-  return WrittenReservation{*name, *bytes, at == text.size() ? "root" : text.substr(at + 1), copies, *room};
+  return WrittenReservation{*name, *bytes, at == text.size() ? "root" : trimmed(text.substr(at + 1)), copies,
+                            *room};
 }
 
 Result<Parsed> parse(const Option& option, const std::string& text) {
@@ -85,7 +88,7 @@ Result<Parsed> parse(const Option& option, const std::string& text) {
     case Type::flag:
       return parse_flag(text);
     case Type::text:
-      return text;
+      return trimmed(text);
     case Type::name:
       return parse_name(text);
     case Type::path:
@@ -99,9 +102,9 @@ Result<Parsed> parse(const Option& option, const std::string& text) {
     case Type::duration:
       return parse_duration(text);
     case Type::address:
-      return net::split_address(text).map([&](const auto& /*parts*/) { return text; });
+      return net::split_address(trimmed(text)).map([&](const auto& /*parts*/) { return trimmed(text); });
     case Type::choice:
-      return parse_choice(text, option.choices);
+      return parse_choice(plain_name(text), option.choices);
     case Type::reservation:
       return parse_reservation(text);
   }

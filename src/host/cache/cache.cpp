@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/names.h"
 #include "host/cache/control/steering.h"
 
 namespace farfence::host {
@@ -163,7 +164,8 @@ class HostCache final : public Cache {
 
   Result<> add_standing(const StandingReservation& standing) {
     Ledger& ledger = parts_.books.ledger;
-    if (std::ranges::count(ledger.runs(), standing.name, &RunEntry::name) > 0)
+    if (std::ranges::any_of(ledger.runs(),
+                            [&](const RunEntry& run) { return same_name(run.name, standing.name); }))
       return fail("there are two standing reservations named {}", standing.name);
     if (ledger.fenced()) FARFENCE_TRY(ledger.check_room({}, frames_in(standing.bytes)));
     set_standing(standing.name, standing.bytes);

@@ -2,11 +2,21 @@
 
 #include <algorithm>
 
+#include "base/names.h"
+
 namespace farfence::host {
 namespace {
 
 constexpr Duration kBetweenCalls = 1s;
 constexpr Duration kWaitForFirstWord = 200ms;
+
+// A row has no name to make plain, but a donor that has been heard may spell it in the same way.
+uint32_t domain_of(const wire::DonorRow& row, std::span<const DonorRecord> donors) {
+  const auto alike = std::ranges::find(donors, row.domain_digest, [](const DonorRecord& donor) {
+    return wire::digest_of(donor.failure_domain.view());
+  });
+  return alike == donors.end() ? row.domain_digest : wire::domain_named(alike->failure_domain.view());
+}
 
 }  // namespace
 
@@ -20,7 +30,7 @@ Discovery::Discovery(FleetState& state, DonorWatch& watch, HostCopies& copies, H
       move_to(donor, state_.record.donors[donor].address.load());
       state_.view[donor].capacity_extents = state_.record.donors[donor].capacity_extents;
       if (state_.view[donor].capacity_extents != 0)
-        state_.view[donor].domain = wire::digest_of(state_.record.donors[donor].failure_domain.view());
+        state_.view[donor].domain = wire::domain_named(state_.record.donors[donor].failure_domain.view());
     }
   }
   for (const Address seed : state_.options.seeds) {
@@ -52,7 +62,8 @@ bool Discovery::forget(std::string_view name, Address address) {
   for (size_t donor = 0; donor < state_.view.size(); ++donor) {
     const Health health = state_.view[donor].health;
     if (health == Health::up || health == Health::gone) continue;
-    if (state_.record.donors[donor].identity != 0 && state_.record.donors[donor].name.view() != name)
+    if (state_.record.donors[donor].identity != 0 &&
+        !same_name(state_.record.donors[donor].name.view(), name))
       continue;
     if (state_.view[donor].address != address && state_.view[donor].address != Address{}) continue;
     const uint64_t identity = state_.record.donors[donor].identity;
@@ -127,7 +138,7 @@ void Discovery::take_hearsay(DonorIndex donor, const wire::DonorRow& row) {
   if (identity == 0) {
     donors_[donor].identity_by_hearsay = row.identity;
     view.capacity_extents = row.configured_extents;
-    view.domain = row.domain_digest;
+    view.domain = domain_of(row, std::span(state_.record.donors).first(state_.view.size()));
   }
   state_.update(donor, view);
 }
@@ -149,7 +160,7 @@ std::optional<DonorIndex> Discovery::identify(DonorIndex asked, const wire::Dono
   if (record.identity == 0 && may_be_twin(asked, *known, generation)) return known;
 
   const Address address = state_.view[asked].address;
-  if (record.identity == 0 || (record.name == info.name && !known)) {
+  if (record.identity == 0 || (same_name(record.name.view(), info.name.view()) && !known)) {
     give_up(asked);  // The donor itself says that its old store is no more.
   } else {
     move_to(asked, {});  // It may yet turn up elsewhere.
@@ -175,7 +186,8 @@ std::optional<DonorIndex> Discovery::identify(DonorIndex asked, const wire::Dono
     watch_.pulse_of(*known) = {};
     // This may be a twin, with the first donor only silent. The more so if it has another name.
     state_.words[*known].directory_digest = 0;
-    if (left != Address{} && state_.record.donors[*known].name != info.name) add(left);
+    if (left != Address{} && !same_name(state_.record.donors[*known].name.view(), info.name.view()))
+      add(left);
   }
   return known;
 }
@@ -244,7 +256,7 @@ void Discovery::remember_size(DonorIndex donor, const wire::DonorInfo& info) {
   state_.record.donors[donor].failure_domain = info.failure_domain;
   state_.record.donors[donor].capacity_extents = info.configured_extents;
   DonorView view = state_.view[donor];
-  view.domain = wire::digest_of(info.failure_domain.view());
+  view.domain = wire::domain_named(info.failure_domain.view());
   view.capacity_extents = info.capacity_extents;
   view.keeps_room_for_domain = info.keeps_room_for_domain != 0;
   state_.update(donor, view);

@@ -2,6 +2,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/names.h"
 #include "host/cache/ledger/ledger.h"
 
 namespace farfence::host {
@@ -38,8 +39,8 @@ void Ledger::resize(uint64_t frames) {
 }
 
 void Ledger::set_standing(const std::string& name, uint64_t frames) {
-  auto run =
-      std::ranges::find_if(runs_, [&](const RunEntry& any) { return any.standing > 0 && any.name == name; });
+  auto run = std::ranges::find_if(
+      runs_, [&](const RunEntry& any) { return any.standing > 0 && same_name(any.name, name); });
   if (run == runs_.end()) run = runs_.insert(run, RunEntry{.name = name, .open = false});
   run->owed = run->standing = frames;
   set_reservation(*run, frames == 0 && run->open ? run->granted : std::min(run->reservation, frames));
@@ -102,7 +103,7 @@ void Ledger::close(RunEntry& run) {
   run.stated_headroom = 0;
   if (run.standing > 0) return;
   const bool restarted_already = std::ranges::any_of(runs_, [&](const RunEntry& other) {
-    return other.open && other.gathering() && other.name == run.name && other.user == run.user;
+    return other.open && other.gathering() && same_name(other.name, run.name) && other.user == run.user;
   });
   if (run.granted == 0 || restarted_already) return remove(run);
   run.held_until = now_ + kHold;
@@ -111,8 +112,9 @@ void Ledger::close(RunEntry& run) {
 }
 
 void Ledger::take_standing(RunEntry& run) {
-  const auto vacant = std::ranges::find_if(
-      runs_, [&](const RunEntry& other) { return is_vacant_standing(other) && other.name == run.name; });
+  const auto vacant = std::ranges::find_if(runs_, [&](const RunEntry& other) {
+    return is_vacant_standing(other) && same_name(other.name, run.name);
+  });
   if (vacant == runs_.end()) return;
   move_standing(*vacant, run);
   remove(*vacant);
@@ -158,11 +160,12 @@ Result<> Ledger::check_room(const RunEntry& run, uint64_t frames) const {
 // A standing reservation, or else the user's hold of that name, or else a new record.
 RunEntry& Ledger::find_or_add(const channel::RunSpec& spec, const Applicant& applicant) {
   auto run = std::ranges::find_if(runs_, [&](const RunEntry& closed) {
-    return !closed.open && closed.name == spec.name.view() &&
+    return !closed.open && same_name(closed.name, spec.name.view()) &&
            (closed.standing > 0 ? applicant.may_take_standing
                                 : closed.user == applicant.user && spec.reserve_bytes > 0);
   });
-  if (run == runs_.end()) run = runs_.insert(run, RunEntry{.name = std::string(spec.name.view())});
+  if (run == runs_.end()) run = runs_.emplace(run);
+  run->name = spec.name.view();
   run->user = applicant.user;
   run->open = true;
   run->room = {};

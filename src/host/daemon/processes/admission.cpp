@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/names.h"
 #include "base/units.h"
 #include "host/cache/ledger/books.h"
 #include "host/daemon/processes/recorded_runs.h"
@@ -131,7 +132,8 @@ tl::expected<std::shared_ptr<Run>, Refused> Admission::open_with(RunRecord recor
   record.has_standing = configured_bytes != 0;
   std::shared_ptr<Run> predecessor;
   for (const auto& run : runs_.all()) {
-    if (record.has_standing && run->cache->holding().standing && runs_.spec_of(*run).name == record.spec.name)
+    if (record.has_standing && run->cache->holding().standing &&
+        same_name(runs_.spec_of(*run).name.view(), record.spec.name.view()))
       predecessor = run;
   }
   FARFENCE_TRY(check({.user = record.owner,

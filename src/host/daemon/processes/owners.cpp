@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <sys/syscall.h>
 
+#include "base/names.h"
 #include "base/proc_files.h"
 #include "base/side_thread.h"
 
@@ -28,7 +29,7 @@ bool only_waits_for_children(const ClientRecord& client) {
 std::vector<std::string> words_without_directories(std::string_view text) {
   std::vector<std::string> words =
       absl::StrSplit(std::string(text), absl::ByAnyChar(std::string{' ', '\0'}), absl::SkipEmpty());
-  for (std::string& word : words) word.erase(0, word.rfind('/') + 1);
+  for (std::string& word : words) word = plain_name(word.substr(word.rfind('/') + 1));
   return words;
 }
 
@@ -49,10 +50,10 @@ std::vector<int> those_named(std::string_view name, const Family& family) {
 
 bool goes_by(std::string_view name, std::string_view comm, std::string_view cmdline) {
   constexpr size_t kLongestComm = 15;
-  const std::vector<std::string> wanted = words_without_directories(name);
+  const std::vector<std::string> wanted = words_without_directories(plain_name(name));
   std::vector<std::string> words = words_without_directories(cmdline);
   words.resize(wanted.size());
-  return words == wanted || (wanted.size() == 1 && comm == wanted.front().substr(0, kLongestComm) + "\n");
+  return words == wanted || (wanted.size() == 1 && same_name(comm, wanted.front().substr(0, kLongestComm)));
 }
 
 Instant Owners::tick(Instant now) {

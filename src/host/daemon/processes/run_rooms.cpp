@@ -1,5 +1,7 @@
 #include "host/daemon/processes/run_rooms.h"
 
+#include "base/names.h"
+
 namespace farfence::host {
 
 SharedRoom RunRooms::open(const Name& name, uint32_t user) const {
@@ -13,7 +15,7 @@ void RunRooms::restore(const SharedRoom& room, const channel::RunSpec& spec) con
 }
 
 void RunRooms::assign(const SharedRoom& room, const Name& name, uint32_t user) const {
-  const auto found = by_name_.find(name.view());
+  const auto found = by_name_.find(plain_name(name.view()));
   reservations_.share(
       room, found != by_name_.end() && found->second.terms.allows(user) ? found->second.room : nullptr);
 }
@@ -22,10 +24,10 @@ void RunRooms::configure(std::span<const StandingReservation> standing) {
   auto before = std::exchange(by_name_, {});
   for (const StandingReservation& one : standing) {
     if (one.room_bytes == 0) continue;
-    const auto known = before.extract(one.name);
+    const auto known = before.extract(plain_name(one.name));
     const SharedRoom room = known ? known.mapped().room : reservations_.open(Name::from(one.name));
     reservations_.configure(room, {one.room_bytes, std::max(one.copies, kLeastCopies)});
-    by_name_[one.name] = {one, room};
+    by_name_[plain_name(one.name)] = {one, room};
   }
   for (const auto& [name, removed] : before) reservations_.configure(removed.room, {});
 }

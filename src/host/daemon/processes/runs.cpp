@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/names.h"
 #include "host/cache/ledger/books.h"
 
 namespace farfence::host {
@@ -281,7 +282,8 @@ bool Runs::is_named_service(const RunRecord& record) const {
 }
 
 const StandingReservation* Runs::standing_for(std::string_view name) const {
-  const auto standing = std::ranges::find(standing_, name, &StandingReservation::name);
+  const auto standing =
+      std::ranges::find_if(standing_, [&](const auto& one) { return same_name(one.name, name); });
   return standing == standing_.end() ? nullptr : &*standing;
 }
 
@@ -325,7 +327,7 @@ std::vector<std::shared_ptr<Run>> Runs::namesakes_of(const StandingReservation& 
   std::vector<std::shared_ptr<Run>> found;
   for (const auto& [token, entry] : runs_) {
     if (auto run = entry.run.lock();
-        run && run->record.spec.name.view() == standing.name && standing.allows(run->record.owner))
+        run && same_name(run->record.spec.name.view(), standing.name) && standing.allows(run->record.owner))
       found.push_back(std::move(run));
   }
   std::ranges::sort(found, {}, [&](const auto& run) { return runs_.at(run->record.token).number; });
