@@ -50,6 +50,13 @@ class Stopwatch:
 
 def pytest_addoption(parser):
     parser.addoption("--own-cores", action="store_true", help="give each worker an equal part of the cores")
+    parser.addoption("--longest", type=float, metavar="SECONDS", help="leave out the tests that last took longer")
+
+
+def pytest_collection_modifyitems(config, items):
+    if longest := config.getoption("longest"):
+        seconds = recorded_seconds()
+        items[:] = [item for item in items if seconds.get(item.nodeid, 0) <= longest]
 
 
 def pytest_configure(config):
