@@ -80,6 +80,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | Entry | Decision |
 |---|---|
 | [interposition](interposition.md) | Memory becomes far by detours in libc, not by a new allocator |
+| [older-glibc](older-glibc.md) | The preload library loads under glibc 2.28 |
 | [glibc-sites](glibc-sites.md) | How every place that makes a diverted call is found |
 | [foreign-filters](foreign-filters.md) | Paging needs one call beyond systemd's usual list, and tries its calls at the start |
 | [unseen-calls](unseen-calls.md) | Every route to a discard is trapped or refused |

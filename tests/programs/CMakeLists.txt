@@ -45,6 +45,19 @@ set_target_properties(jvm PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OU
 target_compile_definitions(behaviour PRIVATE STAND_IN_JVM="$<TARGET_FILE:jvm>")
 add_dependencies(behaviour jvm)
 
+# The same cases on older releases of glibc, which scripts/test installs. Each program names its own loader.
+foreach(release 2.28 2.34)
+  set(prefix ${CMAKE_BINARY_DIR}/glibc-${release})
+  set(sysroot ${prefix}/x86_64-conda-linux-gnu/sysroot)
+  add_executable(behaviour-${release} EXCLUDE_FROM_ALL $<TARGET_OBJECTS:behaviour>
+    $<$<VERSION_LESS:${release},2.34>:behaviour/support/later_functions.c>)
+  target_link_libraries(behaviour-${release} PRIVATE behaviour_support jemalloc_stand_in GTest::gtest_main
+    -l:liburing.a -lpthread -ldl -lrt)
+  target_link_options(behaviour-${release} PRIVATE --sysroot=${sysroot} -B${sysroot}/usr/lib64 -L${sysroot}/usr/lib64
+    -L${prefix}/lib LINKER:--dynamic-linker=${sysroot}/lib64/ld-linux-x86-64.so.2,--disable-new-dtags
+    LINKER:-rpath=${sysroot}/lib64:${prefix}/lib)
+endforeach()
+
 # Inline calls from below 4 GiB, where the filter knows only listed call sites.
 add_executable(low_behaviour behaviour/support/paged.cpp behaviour/raw_call_test.cpp behaviour/ring_test.cpp)
 target_link_libraries(low_behaviour PRIVATE behaviour_support GTest::gtest_main uring -no-pie)

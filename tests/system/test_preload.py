@@ -1,5 +1,6 @@
 """What the preload library adds to a program. How programs behave under it is tested in tests/programs."""
 
+import re
 import signal
 
 import pytest
@@ -30,6 +31,14 @@ def test_the_program_keeps_its_own_sigsys(cluster, attach):
     assert cluster.run(["sh", "-c", "trap '' SYS; kill -SYS $$; echo ignored"], attach=attach).stdout == "ignored\n"
     assert cluster.run(["sh", "-c", "ulimit -c 0; kill -SYS $$"], check=False,
                        attach=attach).returncode == -signal.SIGSYS
+
+
+def test_the_library_demands_nothing_that_glibc_2_28_lacks():
+    library = BUILD / "lib" / "libfarfence-preload.so"
+    versions = re.findall(r"Name: GLIBC_(\S+)", execute(["readelf", "--version-info", library]).stdout)
+    assert max([int(number) for number in version.split(".")] for version in versions) <= [2, 28]
+    needed = re.findall(r"NEEDED.*\[(.+)\]", execute(["readelf", "--dynamic", library]).stdout)
+    assert set(needed) <= {"libc.so.6", "ld-linux-x86-64.so.2"}
 
 
 def test_preloading_outside_a_run_is_refused():

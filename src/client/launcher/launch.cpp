@@ -9,11 +9,13 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <fstream>
 #include <sstream>
 
 #include "base/memory_limit.h"
 #include "client/evictor/later_calls.h"
 #include "client/os/kernel_files.h"
+#include "client/os/libc_names.h"
 #include "client/os/site_list.h"
 #include "client/preload/diverted_calls.h"
 #include "client/preload/environment.h"
@@ -75,8 +77,22 @@ MaybeFailure try_calls_of_attaching() {
   return own_status_number("\nSeccomp_filters:") == count_own_filters() ? std::nullopt : try_calls_of_aio();
 }
 
+// Only the loaders of glibc 2.34 and later define that version.
+bool is_older_glibc(const char* loader) {
+  std::ostringstream file;
+  file << std::ifstream(loader).rdbuf();
+  return file.good() && file.view().find("GLIBC_2.34") == std::string_view::npos;
+}
+
+void add_preload(std::string_view library) {
+  const char* inherited = std::getenv("LD_PRELOAD");
+  std::string preloads = inherited != nullptr ? inherited : "";
+  if (!lists_library(preloads, library)) preloads.append(preloads.empty() ? "" : ":").append(library);
+  setenv("LD_PRELOAD", preloads.c_str(), 1);
+}
+
 // Opens the run, and readies this process to become its first program.
-Result<> enter_run(const fs::path& socket_path, const channel::RunSpec& spec) {
+Result<> enter_run(const fs::path& socket_path, const channel::RunSpec& spec, const Prospect& program) {
   const Result<std::string> library = find_preload_library();
   FARFENCE_TRY(library);
   Invitation invitation{.hello = {.purpose = channel::Purpose::open_run}};
@@ -91,10 +107,8 @@ Result<> enter_run(const fs::path& socket_path, const channel::RunSpec& spec) {
   if (failure) return fail("{}", failure->reason.view());
   if (!has_terms) setenv("FARFENCE_SOCKET", invitation.socket.sun_path, 1);
 
-  const char* inherited = std::getenv("LD_PRELOAD");
-  std::string preloads = inherited != nullptr ? inherited : "";
-  if (!lists_library(preloads, *library)) preloads += (preloads.empty() ? "" : ":") + *library;
-  setenv("LD_PRELOAD", preloads.c_str(), 1);
+  if (is_older_glibc(program.loader.c_str())) add_preload(kLibpthread);
+  add_preload(*library);
   if (spec.attaches_late != 0 && std::getenv("FARFENCE_RUN") == nullptr)  // Inside a run, libc is diverted.
     setenv("FARFENCE_LIBC", list_libc_sites(kDivertedCalls).c_str(), 1);
   setenv("FARFENCE_RUN", encode_invitation(invitation).c_str() + kRunVariable.size(), 1);
@@ -125,9 +139,10 @@ Result<> launch(const fs::path& socket_path, const channel::RunSpec& spec,
   if (command.empty()) return fail_with(0, "no command was given");
   const std::optional<std::string> program = find_program(command.front());
   if (!program) return fail_with(ENOENT, command.front() + ": command not found");
-  if (const Prospect prospect = examine_program(program->c_str()); prospect.kind != Prospect::Kind::paged)
-    return fail_with(ENOEXEC, prospect.reason.c_str());
-  if (const Result<> entered = enter_run(socket_path, spec); !entered) return fail_with(0, entered.error());
+  const Prospect prospect = examine_program(program->c_str());
+  if (prospect.kind != Prospect::Kind::paged) return fail_with(ENOEXEC, prospect.reason.c_str());
+  if (const Result<> entered = enter_run(socket_path, spec, prospect); !entered)
+    return fail_with(0, entered.error());
 
   std::vector<const char*> argv(command.size() + 1);
   std::ranges::transform(command, argv.begin(), &std::string::c_str);

@@ -6,8 +6,8 @@
 // The entry of a replaced function leads to a thunk that jumps on. The rest of that thunk is the way back in.
 #include "client/os/libc_detours.h"
 
+#include <cpuid.h>
 #include <gnu/libc-version.h>
-#include <sys/platform/x86.h>
 
 #include <algorithm>
 #include <new>
@@ -16,6 +16,7 @@
 
 #include "client/os/instructions.h"
 #include "client/os/libc_names.h"
+#include "client/os/newer_glibc.h"
 #include "client/os/pages.h"
 #include "client/os/site_list.h"
 
@@ -163,7 +164,21 @@ static_assert(Site::kMostBytes + std::max(sizeof(AfterCallSite), sizeof(AfterSto
 constinit CallHandler installed_handler = nullptr;
 constinit StoreHandler installed_store_handler = nullptr;
 constinit Code detoured_code;
+constinit Code libpthreads_code;
 constinit Code loaders_code;
+
+bool code_holds(Code code, uintptr_t address) {
+  return address - reinterpret_cast<uintptr_t>(code.data()) < code.size();
+}
+
+// To ask the processor is slow in a virtual machine.
+bool has_avx() {
+  if (libc_has(&__x86_get_cpuid_feature_leaf)) return CPU_FEATURE_ACTIVE(AVX);
+  unsigned features = 0;
+  unsigned unused = 0;
+  __cpuid(1, unused, unused, features, unused);
+  return (features & bit_AVX) != 0 && (features & bit_OSXSAVE) != 0;
+}
 
 // By the level of x86-64 that its notes ask for.
 bool is_built_for_avx512(const LoadedCode& libc) {
@@ -174,7 +189,7 @@ bool is_built_for_avx512(const LoadedCode& libc) {
 // Those of AVX-512 take much of the program's stack, so they are saved only where libc may keep values there.
 void choose_vectors_to_save(const LoadedCode& libc) {
   auto choice = std::tie(farfence_vector_parts, farfence_vector_bytes);
-  if (CPU_FEATURE_ACTIVE(AVX)) choice = std::pair(0x07, 832);
+  if (has_avx()) choice = std::pair(0x07, 832);
   if (is_built_for_avx512(libc)) choice = std::pair(0xe7, 2688);
 }
 
@@ -263,6 +278,30 @@ MaybeFailure divert(Code code, const Sites& calls, const Sites& stores) {
                 [&](uint8_t* thunks) { write_thunks(calls, stores, thunks); });
 }
 
+// Those of the functions that lie in this code.
+MaybeFailure replace_in(Code code, std::span<const Replacement> replacements, bool& missed_any) {
+  Sites entries;
+  std::array<const Replacement*, Sites::kMost> by_entry{};
+  for (const Replacement& replacement : replacements) {
+    void* const function = find_in_libc(replacement.name);
+    if (!code_holds(code, reinterpret_cast<uintptr_t>(function))) continue;
+    replacement.set_original(function);
+    by_entry[entries.all().size()] = &replacement;
+    const Site entry = entry_of(function);
+    missed_any |= entry.displaced.empty() || !entries.add(entry);
+  }
+  if (entries.all().empty()) return std::nullopt;
+  return divert(code, {entries.all()}, [&](uint8_t* thunk) {
+    for (size_t index = 0; index < entries.all().size(); ++index, thunk += kThunkBytes) {
+      new (thunk) LongJump{.target = by_entry[index]->function};
+      by_entry[index]->set_original(thunk + sizeof(LongJump));
+      const Site& entry = entries.all()[index];
+      uint8_t* const end = repeat(entry, thunk + sizeof(LongJump));
+      new (end) Jump(jump_at(end, std::to_address(entry.displaced.end())));
+    }
+  });
+}
+
 }  // namespace
 
 extern "C" [[gnu::used]] void farfence_handle_detour(SystemCall* call) {
@@ -314,12 +353,10 @@ bool is_called_by_name(const SystemCall& call, std::span<const uint8_t> object) 
 bool is_for_libc_itself(const SystemCall& call) { return is_called_by_name(call, detoured_code); }
 
 bool is_in_libc(uintptr_t instruction) {
-  return instruction - reinterpret_cast<uintptr_t>(detoured_code.data()) < detoured_code.size();
+  return code_holds(detoured_code, instruction) || code_holds(libpthreads_code, instruction);
 }
 
-bool is_from_loader(const SystemCall& call) {
-  return call.instruction - reinterpret_cast<uintptr_t>(loaders_code.data()) < loaders_code.size();
-}
+bool is_from_loader(const SystemCall& call) { return code_holds(loaders_code, call.instruction); }
 
 MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler, StoreHandler after_pending,
                          std::string_view site_list) {
@@ -333,7 +370,8 @@ MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler, Stor
                  " is not supported: its memory system calls and robust mutexes cannot all be diverted"})};
   }
 
-  if (std::ranges::any_of(sites.calls.all(), has_breakpoint)) {
+  if (std::ranges::any_of(sites.calls.all(), has_breakpoint) ||
+      std::ranges::any_of(sites.libpthreads_calls.all(), has_breakpoint)) {
     return Failure{FARFENCE_ERROR_SYSTEM,
                    Message({"a breakpoint lies on one of the C library's memory or process calls, which must "
                             "first be diverted: set it once the program has reached main"})};
@@ -344,29 +382,19 @@ MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler, Stor
   installed_store_handler = after_pending;
   detoured_code = libc.code;
   loaders_code = loader.code;
-  if (auto failure = divert(libc.code, sites.calls, sites.stores)) return failure;
+  libpthreads_code = LoadedCode::of_libpthread().code;
+  if (libpthreads_code.empty()) {
+    if (auto failure = divert(libc.code, sites.calls, sites.stores)) return failure;
+  } else {
+    if (auto failure = divert(libc.code, sites.calls, {})) return failure;
+    if (auto failure = divert(libpthreads_code, sites.libpthreads_calls, sites.stores)) return failure;
+  }
   return divert(loader.code, sites.loaders_calls, {});
 }
 
 MaybeFailure replace_in_libc(std::span<const Replacement> replacements, bool& missed_any) {
-  Sites entries;
-  std::array<const Replacement*, Sites::kMost> by_entry{};
-  for (const Replacement& replacement : replacements) {
-    void* const function = find_in_libc(replacement.name);
-    replacement.set_original(function);
-    by_entry[entries.all().size()] = &replacement;
-    const Site entry = entry_of(function);
-    missed_any |= entry.displaced.empty() || !entries.add(entry);
-  }
-  return divert(detoured_code, {entries.all()}, [&](uint8_t* thunk) {
-    for (size_t index = 0; index < entries.all().size(); ++index, thunk += kThunkBytes) {
-      new (thunk) LongJump{.target = by_entry[index]->function};
-      by_entry[index]->set_original(thunk + sizeof(LongJump));
-      const Site& entry = entries.all()[index];
-      uint8_t* const end = repeat(entry, thunk + sizeof(LongJump));
-      new (end) Jump(jump_at(end, std::to_address(entry.displaced.end())));
-    }
-  });
+  if (auto failure = replace_in(detoured_code, replacements, missed_any)) return failure;
+  return libpthreads_code.empty() ? std::nullopt : replace_in(libpthreads_code, replacements, missed_any);
 }
 
 }  // namespace farfence::client

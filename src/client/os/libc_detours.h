@@ -60,8 +60,8 @@ struct Replacement {
   void* libcs;
 };
 
-// Likewise once. A function is left alone if a debugger has a breakpoint at its entry, and `missed_any` is
-// set.
+// Likewise once. A function that libc lacks is passed over. One is left alone if a debugger has a breakpoint
+// at its entry, and `missed_any` is set.
 MaybeFailure replace_in_libc(std::span<const Replacement> replacements, bool& missed_any);
 
 }  // namespace farfence::client

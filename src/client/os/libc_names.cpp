@@ -14,12 +14,6 @@ struct HashTable {
   uint32_t filter_shift;
 };
 
-const link_map& object_holding(const void* address) {
-  dl_find_object found{};
-  _dl_find_object(const_cast<void*>(address), &found);
-  return *found.dlfo_link_map;
-}
-
 // Zero if it has none.
 uintptr_t entry_of(const link_map& object, ElfW(Sxword) tag) {
   const ElfW(Dyn)* entry = object.l_ld;
@@ -34,17 +28,23 @@ const Table* table_of(const link_map& object, ElfW(Sxword) tag) {
   return reinterpret_cast<const Table*>(address < object.l_addr ? object.l_addr + address : address);
 }
 
-bool is_libc(const link_map& object) {
+bool is_own(const link_map& object) { return object.l_ld == _DYNAMIC; }
+
+bool is_named(const link_map& object, std::string_view soname) {
   const uintptr_t name = entry_of(object, DT_SONAME);
-  return name != 0 && std::string_view(table_of<char>(object, DT_STRTAB) + name) == LIBC_SO;
+  return name != 0 && table_of<char>(object, DT_STRTAB) + name == soname;
+}
+
+// In the order of loading. Null if there is none.
+const link_map* first_object(const auto& is_wanted) {
+  const link_map* object = _r_debug.r_map;
+  while (object != nullptr && !is_wanted(*object)) object = object->l_next;
+  return object;
 }
 
 // Not by the address of one of its functions, which may be that of a stub in the executable.
-const link_map& find_libc() {
-  const link_map* object = &object_holding(reinterpret_cast<const void*>(&find_libc));
-  while (object->l_prev != nullptr) object = object->l_prev;
-  while (!is_libc(*object)) object = object->l_next;
-  return *object;
+const link_map* find_object(std::string_view soname) {
+  return first_object([&](const link_map& object) { return is_named(object, soname); });
 }
 
 uint32_t hash_of(std::string_view name) {
@@ -53,27 +53,43 @@ uint32_t hash_of(std::string_view name) {
   return hash;
 }
 
-}  // namespace
-
-void* find_in_libc(std::string_view name) {
-  const link_map& libc = find_libc();
-  const auto* symbols = table_of<ElfW(Sym)>(libc, DT_SYMTAB);
-  const auto* names = table_of<char>(libc, DT_STRTAB);
-  const auto* table = table_of<HashTable>(libc, DT_GNU_HASH);
+void* find_symbol(const link_map& object, std::string_view name) {
+  const auto* symbols = table_of<ElfW(Sym)>(object, DT_SYMTAB);
+  const auto* names = table_of<char>(object, DT_STRTAB);
+  const auto* table = table_of<HashTable>(object, DT_GNU_HASH);
   const auto* buckets = reinterpret_cast<const uint32_t*>(table + 1) + (2 * size_t{table->filter_words});
   const uint32_t* hashes = buckets + table->buckets - table->first_symbol;
   for (uint32_t index = buckets[hash_of(name) % table->buckets]; index != 0; ++index) {
     if (name == names + symbols[index].st_name)
-      return reinterpret_cast<void*>(libc.l_addr + symbols[index].st_value);
+      return reinterpret_cast<void*>(object.l_addr + symbols[index].st_value);
     if (hashes[index] % 2 != 0) break;  // The last of its bucket.
   }
   return nullptr;
+}
+
+}  // namespace
+
+bool is_libpthread_apart() { return find_symbol(*find_object(LIBC_SO), "pthread_create") == nullptr; }
+
+bool start_libpthread(int argc, char** arguments, char** environment) {
+  const link_map& first =
+      *first_object([](const link_map& object) { return is_own(object) || is_named(object, kLibpthread); });
+  if (is_own(first)) return false;
+  reinterpret_cast<void (*)(int, char**, char**)>(first.l_addr + entry_of(first, DT_INIT))(argc, arguments,
+                                                                                           environment);
+  return true;
+}
+
+void* find_in_libc(std::string_view name) {
+  if (void* found = find_symbol(*find_object(LIBC_SO), name)) return found;
+  const link_map* libpthread = find_object(kLibpthread);
+  return libpthread != nullptr ? find_symbol(*libpthread, name) : nullptr;
 }
 
 int for_each_object(int (*visit)(dl_phdr_info*, size_t, void*), void* state) {
   return libcs_own<decltype(dl_iterate_phdr)>("dl_iterate_phdr")(visit, state);
 }
 
-const char* path_of_object(const void* address) { return object_holding(address).l_name; }
+const char* own_path() { return first_object(is_own)->l_name; }
 
 }  // namespace farfence::client

@@ -19,6 +19,13 @@ inline std::string_view program_name() { return libcs_program_name != nullptr ? 
 
 // ---- These are not in libfarfence, which may be linked without a loader.
 
+// Before glibc 2.34, threads and mutexes are in a library of their own. It then counts as part of libc here.
+inline constexpr std::string_view kLibpthread = "libpthread.so.0";
+bool is_libpthread_apart();
+// Each of the two libraries asks to start before all others, and the one that was loaded last does. So this
+// starts libpthread, as its constructor will again. Returns false unless LD_PRELOAD has named it earlier.
+bool start_libpthread(int argc, char** arguments, char** environment);
+
 // Null if libc has no such function. It must not be one that libc chooses by processor.
 void* find_in_libc(std::string_view name);
 
@@ -29,7 +36,7 @@ Function* libcs_own(std::string_view name) {
 
 // As dl_iterate_phdr.
 int for_each_object(int (*visit)(dl_phdr_info*, size_t, void*), void* state);
-// Of the loaded object that holds this address.
-const char* path_of_object(const void* address);
+// Of the loaded object that has this code.
+const char* own_path();
 
 }  // namespace farfence::client

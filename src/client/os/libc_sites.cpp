@@ -45,7 +45,7 @@ std::optional<Move> as_move(const Instruction& it) {
 
 // libc takes these by `mov` to %esi, or the private ones by `xor`. A call that this missed would be trapped.
 bool is_priority_command(uint32_t command) {
-  return command == FUTEX_UNLOCK_PI || command == FUTEX_TRYLOCK_PI;
+  return command == FUTEX_LOCK_PI || command == FUTEX_UNLOCK_PI || command == FUTEX_TRYLOCK_PI;
 }
 bool is_private_priority_command(uint8_t command) {
   return command == FUTEX_LOCK_PI_PRIVATE || command == FUTEX_UNLOCK_PI_PRIVATE;
@@ -245,6 +245,17 @@ const Record* readable_in(Code segment, const uint8_t* address) {
   return lies_in(segment, {address, sizeof(Record)}) && is_readable_whole(record) ? record : nullptr;
 }
 
+// An older linker puts constants and tables in the same segment, before the first function and after the
+// last.
+Code searched_part_of(const LoadedCode& object) {
+  if (object.functions.empty() || !lies_in(object.code, {object.origin, 1}))
+    return without_margins(object.code);
+  const LoadedCode::Function& last = object.functions.back();
+  const auto* entry = readable_in<UnwindingEntry>(object.tables, object.origin + last.unwinding);
+  if (entry == nullptr) return without_margins(object.code);
+  return {object.origin + object.functions.front().start, object.origin + last.start + entry->bytes};
+}
+
 }  // namespace
 
 bool Sites::add(Site site) {
@@ -285,6 +296,11 @@ LoadedCode LoadedCode::holding(uintptr_t address) {
 
 LoadedCode LoadedCode::of_libc() { return holding(reinterpret_cast<uintptr_t>(find_in_libc("fork"))); }
 LoadedCode LoadedCode::of_loader() { return holding(_r_debug.r_brk); }
+
+LoadedCode LoadedCode::of_libpthread() {
+  return is_libpthread_apart() ? holding(reinterpret_cast<uintptr_t>(find_in_libc("pthread_create")))
+                               : LoadedCode();
+}
 
 // Only a function whose bounds are recorded, and which decodes to its very end, is trusted to hold no data.
 bool LoadedCode::is_in_other_instruction(const uint8_t* address) const {
@@ -336,7 +352,7 @@ bool find_calls(const LoadedCode& libc, std::span<const int> numbers, Sites& sit
   Numbers wanted;
   for (const int number : numbers) wanted[number % wanted.size()] = true;
   Code function;
-  return for_each_pair(without_margins(libc.code), 0x0f, 0x05, [&](const uint8_t* at) {
+  return for_each_pair(searched_part_of(libc), 0x0f, 0x05, [&](const uint8_t* at) {
     if (!function.empty() && at <= &function.back()) return true;
     function = libc.function_at(at);
     return !may_have_wanted_call(function, wanted) || CallFinder(function, wanted).find(sites);
@@ -364,7 +380,7 @@ Site entry_of(void* function) {
 }
 
 bool find_pending_stores(const LoadedCode& libc, Sites& sites) {
-  return for_each_pair(without_margins(libc.code), kPendingMutexOffset % 256, kPendingMutexOffset / 256,
+  return for_each_pair(searched_part_of(libc), kPendingMutexOffset % 256, kPendingMutexOffset / 256,
                        [&](uint8_t* at) {
                          const Code store = store_with_offset_at(at);
                          return store.empty() || sites.add({store});

@@ -53,6 +53,8 @@ struct LoadedCode {
   static LoadedCode in_object(const dl_phdr_info& object, uintptr_t address);
   static LoadedCode of_libc();
   static LoadedCode of_loader();
+  // It has no code unless it is apart from libc.
+  static LoadedCode of_libpthread();
 
   // Its object's segment of notes that has these bytes, if there is one.
   [[nodiscard]] std::string_view notes_with(std::string_view bytes) const;

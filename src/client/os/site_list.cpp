@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/release.h"
+#include "client/os/libc_names.h"
 
 namespace farfence::client {
 namespace {
@@ -72,11 +73,18 @@ bool find_libc_sites(std::span<const int> numbers, std::string_view list, LibcSi
     }
     return true;
   }
-  const auto is_found = [&](int number) {
-    return std::ranges::count(sites.calls.all(), number, &Site::number) != 0;
+  const LoadedCode libpthread = LoadedCode::of_libpthread();
+  const bool is_apart = !libpthread.code.empty();
+  const auto is_accounted_for = [&](int number) {
+    const bool is_too_new = is_apart && (number == SYS_clone3 || number == SYS_close_range);
+    return is_too_new || std::ranges::count(sites.calls.all(), number, &Site::number) != 0 ||
+           std::ranges::count(sites.libpthreads_calls.all(), number, &Site::number) != 0;
   };
-  return find_calls(objects.libc, numbers, sites.calls) && std::ranges::all_of(numbers, is_found) &&
-         find_pending_stores(objects.libc, sites.stores) && !sites.stores.all().empty() &&
+  return find_calls(objects.libc, numbers, sites.calls) &&
+         find_calls(libpthread, numbers, sites.libpthreads_calls) &&
+         std::ranges::all_of(numbers, is_accounted_for) &&
+         find_pending_stores(is_apart ? libpthread : objects.libc, sites.stores) &&
+         !sites.stores.all().empty() &&
          find_calls(objects.loader, std::array{SYS_mmap}, sites.loaders_calls) &&
          !sites.loaders_calls.all().empty();
 }
@@ -84,7 +92,8 @@ bool find_libc_sites(std::span<const int> numbers, std::string_view list, LibcSi
 SiteList list_libc_sites(std::span<const int> numbers) {
   const Objects objects;
   LibcSites sites;
-  if (objects.libcs_build.empty() || objects.loaders_build.empty() || !find_libc_sites(numbers, {}, sites))
+  if (objects.libcs_build.empty() || objects.loaders_build.empty() || is_libpthread_apart() ||
+      !find_libc_sites(numbers, {}, sites))
     return {};
   SiteList rest;
   for (size_t kind = 0; kind < kKinds.size(); ++kind) {

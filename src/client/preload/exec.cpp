@@ -8,6 +8,7 @@
 
 #include <charconv>
 
+#include "client/os/libc_names.h"
 #include "client/os/pages.h"
 #include "client/preload/code_layout.h"
 #include "client/preload/environment.h"
@@ -24,6 +25,7 @@ constexpr size_t kMaxBytesOnStack = 16 << 10;
 constinit const Invitation* own_invitation = nullptr;
 constinit EncodedInvitation own_run_entry;
 constinit const char* own_library = nullptr;
+constinit BoundedText<kLibpthread.size() + 2> before_own_library;  // In LD_PRELOAD.
 
 // Which argument is the path. The two lists follow it.
 size_t path_index_of(const SystemCall& call) { return call.number == SYS_execveat ? 1 : 0; }
@@ -69,8 +71,8 @@ struct Environment {
 
   // An entry for each variable, one for the end, and the text of LD_PRELOAD.
   [[nodiscard]] size_t repair_bytes() const {
-    return ((entries.size() + 3) * sizeof(char*)) + kPreloadVariable.size() + std::strlen(own_library) +
-           preloads.size() + 2;
+    return ((entries.size() + 3) * sizeof(char*)) + kPreloadVariable.size() +
+           before_own_library.view().size() + std::strlen(own_library) + preloads.size() + 2;
   }
 
   const char** repair(void* room, bool preloaded) const {
@@ -85,6 +87,7 @@ struct Environment {
     }
     if (preloaded && listed.empty()) {
       if (!preloads.empty()) *end++ = ':';
+      end = std::ranges::copy(before_own_library.view(), end).out;
       end = std::ranges::copy(std::string_view(own_library), end).out;
     }
     *end = '\0';
@@ -190,6 +193,7 @@ void prepare_for_exec(const Invitation& invitation, std::string_view run_entry, 
   own_invitation = &invitation;
   own_run_entry = EncodedInvitation({run_entry});
   own_library = library;
+  if (is_libpthread_apart()) before_own_library.append({kLibpthread, ":"});
 }
 
 bool is_exec_readable(const SystemCall& call) {

@@ -152,7 +152,8 @@ Prospect examine_elf(const char* path, const File& file, const struct stat& stat
   if (!std::string_view(loader.data()).ends_with("/ld-linux-x86-64.so.2"))
     return refused("does not use glibc");
   // Such as Go's without cgo. It would load ours, but map its heap with calls of its own.
-  return needs_a_library(file, dynamic) ? Prospect() : refused("links no library, like a static program");
+  if (!needs_a_library(file, dynamic)) return refused("links no library, like a static program");
+  return {.loader = decltype(Prospect::loader)({loader.data()})};
 }
 
 // Cuts the line short after the interpreter's path, and returns that.

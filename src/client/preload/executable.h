@@ -11,6 +11,7 @@ struct Prospect {
   Kind kind = Kind::paged;
   Message reason;           // Why it would not be paged.
   bool is_for_now = false;  // It could not be examined, for want of a descriptor or the like.
+  BoundedText<256> loader;  // Its path, if the program would be paged and names one.
 };
 
 // Of the program at `path`, or the interpreter on its #! line. It counts as paged if exec is going to fail by

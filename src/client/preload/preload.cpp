@@ -298,18 +298,32 @@ MaybeFailure replace_functions(bool& missed_any) {
   return replace_identity_functions(attach_if_needed_for, missed_any);
 }
 
+void ready_older_libc(int argc, char** arguments, char** environment) {
+  if (!is_libpthread_apart()) return;
+  const std::string_view version = libcs_own<const char*()>("gnu_get_libc_version")();
+  if (find_in_libc("statx") == nullptr)  // Which came with that release.
+    give_up(Message({arguments[0] != nullptr ? arguments[0] : "", " uses glibc ", version,
+                     ", and paging needs 2.28 or later"})
+                .view());
+  if (!start_libpthread(argc, arguments, environment)) {
+    give_up(Message({"under glibc ", version, ", LD_PRELOAD must name ", kLibpthread, " before ", own_path()})
+                .view());
+  }
+}
+
 // Runs before libc's own initialisers (-z initfirst), so `environ` is not yet set.
-[[gnu::constructor]] void start(int /*argc*/, char** arguments, char** environment) {
+[[gnu::constructor]] void start(int argc, char** arguments, char** environment) {
   leave_legacy_layout(arguments, environment);
   const std::string_view run_entry = find_variable(environment, kRunVariable);
   const auto invitation = decode_invitation(run_entry);
   if (!invitation)
     give_up("the preload library works only under `farfence run`: FARFENCE_RUN is missing or damaged");
+  ready_older_libc(argc, arguments, environment);
 
   runs_invitation = *invitation;
   avoids_holes = true;
   tie_to_run(runs_invitation);
-  prepare_for_exec(runs_invitation, run_entry, path_of_object(&kTopPadBytes));
+  prepare_for_exec(runs_invitation, run_entry, own_path());
   own_attachment = &make_attachment();
   own_attachment->host.notices.enable();
   std::string_view site_list = find_variable(environment, kSitesVariable);

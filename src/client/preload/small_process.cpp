@@ -4,13 +4,13 @@
 #include <linux/seccomp.h>
 #include <sched.h>
 #include <sys/prctl.h>
-#include <sys/single_threaded.h>
 #include <sys/stat.h>
 
 #include "base/linux.h"
 #include "client/memory/window.h"
 #include "client/os/byte_pairs.h"
 #include "client/os/libc_names.h"
+#include "client/os/newer_glibc.h"
 #include "client/os/pages.h"
 #include "client/traps/call_filter.h"
 
@@ -62,6 +62,13 @@ bool are_calls_known(Code code) {
          holds(auxiliary_value(AT_SYSINFO_EHDR)) || holds(reinterpret_cast<uintptr_t>(&are_calls_known));
 }
 
+// An older libc says so in each thread's header.
+bool has_made_threads() {
+  constexpr size_t kMultipleThreadsOffset = 0x18;
+  if (libc_has(&__libc_single_threaded)) return __libc_single_threaded == 0;
+  return static_cast<const std::byte*>(__builtin_thread_pointer())[kMultipleThreadsOffset] != std::byte{0};
+}
+
 bool is_launcher() { return std::ranges::count(kLaunchers, program_name()) != 0; }
 
 bool names_other_user(std::span<const uint64_t> ids) {
@@ -73,7 +80,7 @@ bool names_other_user(std::span<const uint64_t> ids) {
 // A library that has started before this one may have made a thread. An ancestor's filter of libfarfence
 // would refuse calls on the break.
 bool may_start_small() {
-  if (__libc_single_threaded == 0 || (has_library_filter() && !has_run_filter())) return false;
+  if (has_made_threads() || (has_library_filter() && !has_run_filter())) return false;
   const auto search = [](dl_phdr_info* object, size_t, void*) {
     for (const ElfW(Phdr) & segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
       if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0) continue;

@@ -2,10 +2,11 @@
 
 #include <sched.h>
 #include <sys/prctl.h>
-#include <sys/rseq.h>
 
 #include <algorithm>
 #include <csignal>
+
+#include "client/os/newer_glibc.h"
 
 namespace farfence::client {
 namespace {
@@ -26,8 +27,10 @@ uintptr_t tid_word() {
   change_signal_mask(SIG_SETMASK, ~uint64_t{0});
   // The kernel wants the length that libc registered. The headers' struct may be longer.
   constexpr unsigned kLeastRseqBytes = 32;
-  sys(SYS_rseq, static_cast<std::byte*>(__builtin_thread_pointer()) + __rseq_offset,
-      std::max(__rseq_size, kLeastRseqBytes), RSEQ_FLAG_UNREGISTER, RSEQ_SIG);
+  if (libc_has(&__rseq_offset)) {
+    sys(SYS_rseq, static_cast<std::byte*>(__builtin_thread_pointer()) + __rseq_offset,
+        std::max(__rseq_size, kLeastRseqBytes), RSEQ_FLAG_UNREGISTER, RSEQ_SIG);
+  }
   sys(SYS_set_tid_address, nullptr);
   asm volatile("movl $0, (%%rdi); syscall; mov %%ebx, %%edi; mov %[exit], %%eax; syscall"
                :

@@ -1,9 +1,10 @@
 #include "client/preload/zeroed_purges.h"
 
-#include <dlfcn.h>
 #include <link.h>
 
 #include <mutex>
+
+#include "client/os/newer_glibc.h"
 
 namespace farfence::client {
 namespace {
@@ -17,7 +18,8 @@ constexpr uint32_t kShareOfResident = 8;
 bool is_from_allocator(const SystemCall& call) {
   if (is_for_libc_itself(call)) return true;
   dl_find_object object{};
-  if (_dl_find_object(reinterpret_cast<void*>(caller_of(call)), &object) != 0) return false;
+  if (!libc_has(&_dl_find_object) || _dl_find_object(reinterpret_cast<void*>(caller_of(call)), &object) != 0)
+    return false;
   const char* slash = std::strrchr(object.dlfo_link_map->l_name, '/');
   const std::string_view name = slash != nullptr ? slash + 1 : "";
   return (name.starts_with("libjemalloc") || name.starts_with("libmimalloc") ||

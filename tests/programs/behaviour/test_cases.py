@@ -11,7 +11,8 @@ import pytest
 from local_cluster import BUILD, Cluster, MiB, execute
 from machines import LINUX_6_12
 
-PROGRAM = BUILD / "tests/programs/behaviour"
+OLDER_GLIBC = os.environ.get("FARFENCE_GLIBC")  # Set by `scripts/test older_glibc`.
+PROGRAM = BUILD / "tests/programs" / (f"behaviour-{OLDER_GLIBC}" if OLDER_GLIBC else "behaviour")
 LINKED_PROGRAM = BUILD / "tests/programs/linked_behaviour"
 LOADED_PROGRAM = BUILD / "tests/programs/loaded_behaviour"
 QUOTA = 8 * MiB
@@ -31,6 +32,12 @@ KNOWN_BUGS = {
                      "RefusedMmap.AtThatLimitKeepsWhatWasThere",
                      "RefusedMremap.OfFarPagesAtThatLimitKeepsTheDestination"],
                     pytest.mark.skipif(MAX_MAP_COUNT > 65530, reason="the limit has been raised")),
+    "Reuse.FindsItsPagesStillThereWhileMostFramesGoBack": pytest.mark.skipif(
+        OLDER_GLIBC is not None, reason="before glibc 2.35, another allocator's purges are ordinary discards"),
+    "Robust.MutexIsReleasedHoweverItWasLocked/evicted": pytest.mark.skipif(
+        OLDER_GLIBC == "2.34", reason="it fails natively, where that release refuses one of its locks"),
+    "BlockedSignals.StopNoInlineCallOnThisThreadOrANewOne": pytest.mark.skipif(
+        OLDER_GLIBC == "2.28", reason="before glibc 2.32, SIGSYS does not seem blocked in a new thread"),
 }
 
 
