@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "host/fleet/discovery.h"
+
 namespace farfence::sim {
 
 Mischief::Mischief(World& world)

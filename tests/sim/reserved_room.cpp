@@ -1,5 +1,6 @@
 #include "sim/reserved_room.h"
 
+#include "host/fleet/reservations.h"
 #include "sim/model/program.h"
 
 namespace farfence::sim {

@@ -9,6 +9,9 @@
 #include "host/daemon/java_options.h"
 #include "host/daemon/local_memory.h"
 #include "host/daemon/reports.h"
+#include "host/fleet/discovery.h"
+#include "host/fleet/repair_throttle.h"
+#include "host/fleet/reservations.h"
 #include "net/address.h"
 
 namespace farfence::host {
@@ -170,7 +173,7 @@ void add_to(PartitionReport& total, PartitionReport& report, std::span<const Don
 Json why_blocked(const PartitionReport& report, std::span<const DonorReport> donors, bool unknown_donors) {
   std::vector<std::string> absent;
   for (const DonorReport& donor : donors) {
-    if (!donor.view.up() && donor.view.health != Health::gone) absent.push_back(label_of(donor));
+    if (!donor.view.up() && !donor.view.gone()) absent.push_back(label_of(donor));
   }
   if (report.pages_in_doubt && !absent.empty()) {
     return fmt::format(
@@ -330,7 +333,7 @@ Json Commands::status(const Json& request) const {
     status["held_cache"].push_back({{"service", service}, {"holder", holder}, {"bytes", bytes}});
 
   for (size_t index = 0; index < donors.size(); ++index) {
-    if (donors[index].view.health == Health::gone) continue;
+    if (donors[index].view.gone()) continue;
     if (donors[index].identity == 0 && total.sourceless_extents == 0) {
       // Room is kept for it, so an operator must be able to find it and forget it.
       if (donors[index].view.capacity_extents != 0)

@@ -21,6 +21,7 @@
 #include "host/daemon/processes/later_features.h"
 #include "host/daemon/processes/owners.h"
 #include "host/daemon/stalls/lock_holders.h"
+#include "host/fleet/discovery.h"
 #include "members/members_file.h"
 #include "net/address.h"
 #include "net/resolver.h"

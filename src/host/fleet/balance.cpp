@@ -27,9 +27,7 @@ struct Pool {
 };
 
 // A late donor does too, or a passing doubt would shift the mean and start moves among the others.
-bool takes_part(const DonorView& donor) {
-  return donor.up() && !donor.ailing() && !donor.draining && donor.capacity_extents != 0;
-}
+bool takes_part(const DonorView& donor) { return donor.keeps_copies() && donor.capacity_extents != 0; }
 
 }  // namespace
 

@@ -50,8 +50,7 @@ bool Discovery::expects_first_word(Instant now) const {
   const std::lock_guard lock(state_.mutex);
   if (now - kWaitForFirstWord >= first_tick_) return false;
   for (size_t donor = 0; donor < state_.view.size(); ++donor) {
-    if (state_.view[donor].health == Health::silent && state_.record.donors[donor].capacity_extents == 0)
-      return true;
+    if (state_.view[donor].silent() && state_.record.donors[donor].capacity_extents == 0) return true;
   }
   return false;
 }
@@ -269,8 +268,7 @@ std::optional<DonorIndex> Discovery::find(Address address) const {
 
 std::optional<DonorIndex> Discovery::find_identity(uint64_t identity) const {
   for (size_t donor = 0; donor < state_.view.size(); ++donor) {
-    if (state_.record.donors[donor].identity == identity && state_.view[donor].health != Health::gone)
-      return donor;
+    if (state_.record.donors[donor].identity == identity && !state_.view[donor].gone()) return donor;
   }
   return std::nullopt;
 }
@@ -278,8 +276,8 @@ std::optional<DonorIndex> Discovery::find_identity(uint64_t identity) const {
 std::optional<DonorIndex> Discovery::add(Address address) {
   forgotten_.erase(address);
   size_t index = 0;
-  while (index < state_.view.size() && (state_.view[index].health != Health::gone ||
-                                        copies_.count_on(static_cast<DonorIndex>(index)) != 0)) {
+  while (index < state_.view.size() &&
+         (!state_.view[index].gone() || copies_.count_on(static_cast<DonorIndex>(index)) != 0)) {
     ++index;
   }
   if (!state_.watching) index = state_.view.size();

@@ -40,10 +40,28 @@ struct DonorView {
   uint32_t committed_extents = 0;  // As last heard, plus this host's own changes since.
   wire::Wanted wanted;             // Likewise.
 
+  // Callers have three questions. Only the parts of the fleet that judge donors look behind the answers.
+
+  // Read from it? Only if it is up, and from an avoided one last.
   [[nodiscard]] bool up() const { return health == Health::up; }
-  [[nodiscard]] bool ailing() const { return ailment != Ailment::none; }
   [[nodiscard]] bool avoided() const { return late || ailing(); }
+
+  // Write to it? To a sound one, and to another that is up only if those are too few.
   [[nodiscard]] bool sound() const { return up() && !avoided(); }
+  [[nodiscard]] bool takes_copies() const { return up() && !draining; }
+
+  // Move off it? Not if it keeps its copies, and not yet while it is in its grace. They are given up only
+  // once it is gone.
+  [[nodiscard]] bool keeps_copies() const { return takes_copies() && !ailing(); }
+  [[nodiscard]] bool ailing() const { return ailment != Ailment::none; }
+  [[nodiscard]] bool in_grace() const { return silent() || expected || (up() && late); }
+  [[nodiscard]] bool silent() const { return health == Health::silent; }
+  [[nodiscard]] bool gone() const { return health == Health::gone; }
+
+  [[nodiscard]] bool has_same_answers(const DonorView& other) const {
+    return health == other.health && ailment == other.ailment && late == other.late &&
+           expected == other.expected && draining == other.draining;
+  }
   [[nodiscard]] double fill() const { return static_cast<double>(committed_extents) / capacity_extents; }
   bool operator==(const DonorView&) const = default;
 };

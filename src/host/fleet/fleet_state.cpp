@@ -10,7 +10,7 @@ FleetState::FleetState(HostRecord& host_record, FleetOptions fleet_options)
     : record(host_record), options(std::move(fleet_options)) {}
 
 bool FleetState::keeps_groups_together() const {
-  return view.size() - std::ranges::count(view, Health::gone, &DonorView::health) > options.scatters_up_to;
+  return view.size() - std::ranges::count_if(view, &DonorView::gone) > options.scatters_up_to;
 }
 
 bool FleetState::some_host_repairs() const {
@@ -41,8 +41,7 @@ void FleetState::update(DonorIndex donor, const DonorView& changed) {
     constexpr std::array kWords{"up", "silent", "down", "gone"};
     spdlog::info("donor {} is {}", name_of(donor), kWords[static_cast<size_t>(changed.health)]);
   }
-  if (changed.generation != view[donor].generation || changed.health == Health::gone)
-    last_upheaval = last_request;
+  if (changed.generation != view[donor].generation || changed.gone()) last_upheaval = last_request;
   // A donor that is out of reach may answer at an address that it had before.
   if (changed.health == Health::down) {
     for (LastWord& word : words) word.directory_digest = 0;

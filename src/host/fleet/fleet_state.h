@@ -1,11 +1,12 @@
 #pragma once
 
 #include <atomic>
-#include <functional>
 #include <mutex>
 #include <random>
 
 #include "host/fleet/donor_view.h"
+#include "host/fleet/extent_sums.h"
+#include "host/fleet/fleet_options.h"
 #include "host/fleet/group.h"
 #include "host/fleet/run_room.h"
 #include "host/link/outgoing.h"
@@ -13,22 +14,6 @@
 #include "host/state/records.h"
 
 namespace farfence::host {
-
-struct FleetOptions {
-  Name host_name;
-  CallerId id{};  // By which donors know it.
-  uint64_t incarnation = 0;
-  std::vector<Address> seeds;
-  std::vector<Address> remembered;  // Donors of an earlier daemon's. They are called if no other is up.
-  uint64_t random_seed = 0;
-  // A fleet of no more donors keeps no groups together. Scattering loads donors more evenly and halves the
-  // time of a repair, but any two deaths then hit most processes. Raise it if that is the lesser evil:
-  // journal/groups.md.
-  size_t scatters_up_to = wire::kMostDonorsToScatterOver;
-  size_t group_extents = (size_t{16} << 30) / kExtentBytes;
-  bool restoring = false;      // Partitions are still to be restored after the first tick.
-  std::function<void()> wake;  // Asks for a tick. Called from any thread; must not block.
-};
 
 // What a donor said in its last answer to a heartbeat, beyond what is in the view.
 struct LastWord {
@@ -51,14 +36,6 @@ struct LastWord {
   // These two may be by another donor's word.
   uint64_t row_version = 0;
   bool has_copies_to_move = false;  // The load in the view also falls for copies that it never granted.
-};
-
-// Of the host's committed extents.
-struct ThirdCopies {
-  std::atomic<int64_t> wanted = 0;
-  std::atomic<int64_t> missing = 0;
-  std::atomic<int64_t> out_of_reach =
-      0;  // Copies on donors that are not up, of extents that are safe anyway.
 };
 
 // What the parts of the fleet share.

@@ -154,7 +154,7 @@ DonorList GroupMoves::donors_to_gather_on(const Group& group) const {
   for (const DonorIndex index : group.preferred()) {
     const DonorView& donor = fleet_[index];
     const Group::Holder& holder = *std::ranges::find(group.holders, index, &Group::Holder::donor);
-    if (!donor.up() || donor.ailing() || donor.draining) continue;
+    if (!donor.keeps_copies()) continue;
     if (std::cmp_less(holder.copies + room_on(donor, ceiling_), group.extents)) continue;
     if (holder.first_ceiling && !has_room(donor, *holder.first_ceiling)) continue;
     const auto shares_domain = [&](DonorIndex other) { return fleet_[other].domain == donor.domain; };

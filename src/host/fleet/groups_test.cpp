@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/mapping.h"
+#include "host/fleet/fleet_state.h"
 #include "host/fleet/group_moves.h"
 #include "host/fleet/process_groups.h"
 

@@ -109,7 +109,7 @@ uint64_t HostCopies::take_census(uint64_t first_ticket, uint64_t request) {
   const uint64_t census = std::max(request, state_.last_upheaval);
   bool complete = state_.watching && strays_.at(first_ticket).empty();
   for (size_t donor = 0; donor < state_.view.size(); ++donor) {
-    if (state_.view[donor].health == Health::gone) continue;
+    if (state_.view[donor].gone()) continue;
     complete &= registers_[donor].has_listed_since(census) && !state_.words[donor].lists_more;
   }
   if (!complete) state_.wake();

@@ -26,7 +26,7 @@ Ceiling HostRoom::ceiling_if_even(Claim claim) const {
 bool HostRoom::leaves_room_for_repair(const Room& room) const {
   bool copies_are_due = state_.last_tick < repairs_due_;
   for (size_t donor = 0; donor < state_.view.size(); ++donor) {
-    copies_are_due |= state_.view[donor].health != Health::gone && state_.words[donor].has_copies_to_move;
+    copies_are_due |= !state_.view[donor].gone() && state_.words[donor].has_copies_to_move;
     copies_are_due |= state_.view[donor].up() && state_.words[donor].repairs_due;
   }
   return room.has_room_for_partners() && (!copies_are_due || room.excess() == 0);
@@ -35,7 +35,7 @@ bool HostRoom::leaves_room_for_repair(const Room& room) const {
 std::optional<channel::Refusal> HostRoom::judge_reservation(size_t extents, size_t copies) const {
   std::set<uint32_t> domains;
   for (const DonorView& donor : state_.view) {
-    if (donor.up() && !donor.draining) domains.insert(donor.domain);
+    if (donor.takes_copies()) domains.insert(donor.domain);
   }
   if (domains.size() < copies) return channel::Refusal::replicas;
   FleetTable with_it = table();
@@ -64,9 +64,7 @@ bool HostRoom::may_fit_later(size_t extents, size_t copies) const {
 }
 
 bool HostRoom::grows_to_hold(size_t copies) const {
-  const auto grows = [](const DonorView& donor) {
-    return donor.up() && !donor.draining && donor.coming_extents != 0;
-  };
+  const auto grows = [](const DonorView& donor) { return donor.takes_copies() && donor.coming_extents != 0; };
   return std::ranges::any_of(state_.view, grows) &&
          copies <= kLeastCopies * Room(table()).at_its_best().extents_admitted();
 }
@@ -85,7 +83,7 @@ bool HostRoom::is_overcommitted() const {
 bool HostRoom::is_short_by_an_outage() const {
   const std::lock_guard lock(state_.mutex);
   const auto is_away = [](const DonorView& donor) {
-    return donor.up() ? donor.coming_extents != 0 : donor.health != Health::gone;
+    return donor.up() ? donor.coming_extents != 0 : !donor.gone();
   };
   return state_.last_tick < state_.uneven_until || std::ranges::any_of(state_.view, is_away);
 }

@@ -10,7 +10,7 @@ namespace {
 constexpr double kClearlyEmptier = 0.96;
 
 uint32_t open_room(const DonorView& donor, Ceiling ceiling) {
-  return donor.up() && !donor.draining ? room_on(donor, ceiling) : 0;
+  return donor.takes_copies() ? room_on(donor, ceiling) : 0;
 }
 
 // Whether a holder there is avoided, and not it alone. Its stand-in would probably do no better.
@@ -25,7 +25,7 @@ bool has_let_down(const FleetView& fleet, uint32_t domain, std::span<const Donor
 FleetTable table_of(const FleetView& fleet) {
   FleetTable table;
   for (const DonorView& donor : fleet) {
-    if (donor.health == Health::gone) continue;
+    if (donor.gone()) continue;
     table.keeps_room_for_domain |= donor.keeps_room_for_domain;
     table.donors.push_back({.domain = donor.domain,
                             .health = donor.health,
@@ -41,7 +41,7 @@ double mean_fill(const FleetView& fleet) {
   double committed = 0;
   double capacity = 0;
   for (const DonorView& donor : fleet) {
-    if (!donor.up() || donor.draining) continue;
+    if (!donor.takes_copies()) continue;
     committed += donor.committed_extents;
     capacity += donor.capacity_extents;
   }

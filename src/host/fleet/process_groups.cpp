@@ -3,6 +3,8 @@
 #include <map>
 #include <ranges>
 
+#include "host/fleet/fleet_state.h"
+
 namespace farfence::host {
 namespace {
 

@@ -3,9 +3,13 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
-#include "host/fleet/fleet_state.h"
+#include "base/time.h"
+#include "host/fleet/group.h"
+#include "host/state/records.h"
 
 namespace farfence::host {
+
+struct FleetState;
 
 // Which group each extent of one process is in. It has as few as will hold it, and a run's small processes
 // share one. For one thread at a time.

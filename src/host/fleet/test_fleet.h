@@ -7,7 +7,11 @@
 #include <numeric>
 
 #include "base/mapping.h"
+#include "host/fleet/balancer.h"
+#include "host/fleet/discovery.h"
 #include "host/fleet/fleet.h"
+#include "host/fleet/placer.h"
+#include "host/fleet/reservations.h"
 #include "host/replicas/commitment.h"
 #include "host/replicas/repair.h"
 #include "host/replicas/replicas.h"

@@ -15,7 +15,7 @@ constexpr Duration kShortRest = 100ms;
 constexpr Duration kTimeToLeave = 5s;
 
 bool may_make_room(const DonorView& donor) {
-  return donor.up() && !donor.draining && donor.capacity_extents >= std::max(donor.committed_extents, 1U);
+  return donor.takes_copies() && donor.capacity_extents >= std::max(donor.committed_extents, 1U);
 }
 
 }  // namespace
@@ -57,7 +57,7 @@ void Wants::bring_view_up_to_date() {
 
 Need Wants::first_unmet(size_t donor, size_t copies_leaving) const {
   const DonorView& view = state_.view[donor];
-  if (!view.up() || view.draining) return Need::none;
+  if (!view.takes_copies()) return Need::none;
   const uint64_t room = view.capacity_extents + copies_leaving;
   for (const Need need : wire::kNeeds) {
     if (view.wanted[need] != 0 &&

@@ -1,5 +1,7 @@
 #include "host/replicas/audits.h"
 
+#include "host/fleet/repair_throttle.h"
+
 namespace farfence::host {
 namespace {
 

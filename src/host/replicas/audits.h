@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "host/link/outgoing.h"
+#include "host/link/retries.h"
 #include "host/replicas/extent_map.h"
 #include "host/replicas/stored_pages.h"
 

@@ -113,7 +113,7 @@ Copies Clearing::copies_at_rest(Extent extent) const {
   Copies copies;
   for (const Copy& copy : map_.copies(extent)) {
     const DonorView& donor = map_.view()[copy.donor()];
-    if (!donor.up() || donor.draining) continue;
+    if (!donor.takes_copies()) continue;
     if (!copy.complete || map_.shares_domain(copy, copies)) return {};
     copies.push_back(copy);
   }

@@ -82,7 +82,7 @@ std::optional<Refusal> CloneRoom::step(Instant now) {
     return std::nullopt;
   }
   const bool all_accounted_for =
-      awaited_ == Health::down && std::ranges::count(fleet_.view(), Health::silent, &DonorView::health) == 0;
+      awaited_ == Health::down && std::ranges::none_of(fleet_.view(), &DonorView::silent);
   // A copy moves with its clone, so each donor may be left with one place that is of no use.
   if (!patient || (all_accounted_for && !claim_.ask_for_room(fleet_.wants, map_.view().size())))
     return Refusal::capacity;

@@ -4,6 +4,8 @@
 #include <optional>
 #include <vector>
 
+#include "host/fleet/placer.h"
+#include "host/fleet/room_claim.h"
 #include "host/replicas/grants.h"
 #include "host/replicas/standstill.h"
 

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "host/fleet/balancer.h"
+#include "host/fleet/discovery.h"
+
 namespace farfence::host {
 
 using channel::Refusal;
@@ -64,7 +67,7 @@ std::optional<Refusal> Commitment::judge(Budget& budget, Instant now) {
       standstill_.end();
       return std::nullopt;
     }
-    const bool all_accounted_for = std::ranges::count(map_.view(), Health::silent, &DonorView::health) == 0;
+    const bool all_accounted_for = std::ranges::none_of(map_.view(), &DonorView::silent);
     // Reserved room may be taken for a while, by copies that are to be freed or to move.
     const bool is_owed = refusal == Refusal::capacity && claim_.is_covered();
     const bool heard_all = informed_ && !heard_only_sound_;
@@ -94,7 +97,7 @@ bool Commitment::inform(bool patient, Instant now) {
   std::set<DonorIndex> left_out;
   for (size_t index = 0; patient && !heard_only_sound_ && index < map_.view().size(); ++index) {
     const DonorView& donor = map_.view()[index];
-    if (!donor.sound() && donor.health != Health::gone) left_out.insert(static_cast<DonorIndex>(index));
+    if (!donor.sound() && !donor.gone()) left_out.insert(static_cast<DonorIndex>(index));
   }
   if (!fleet_.hear_afresh(*refused_at_, Health::down, now, left_out) && patient) return false;
   heard_only_sound_ = !left_out.empty();

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "host/fleet/room_claim.h"
 #include "host/replicas/budget.h"
 #include "host/replicas/grants.h"
 #include "host/replicas/standstill.h"

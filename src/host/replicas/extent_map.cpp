@@ -2,16 +2,15 @@
 
 #include <algorithm>
 
+#include "host/fleet/host_copies.h"
+
 namespace farfence::host {
 namespace {
 
 constexpr size_t kExtentsAtOnce = 256;
 
 bool same_health(const DonorView& one, const DonorView& other) {
-  const auto health = [](const DonorView& donor) {
-    return std::tuple(donor.health, donor.ailment, donor.late, donor.expected, donor.draining, donor.domain);
-  };
-  return health(one) == health(other);
+  return one.has_same_answers(other) && one.domain == other.domain;
 }
 
 bool same_for_copies(const DonorView& one, const DonorView& other) {
@@ -63,7 +62,7 @@ ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), f
     for (size_t slot = 0; slot < kMaxCopies; ++slot) {
       const CopyRef copy = stored.copies[slot];
       if (copy.id == 0) continue;
-      if (view_[copy.donor].health == Health::gone) {
+      if (view_[copy.donor].gone()) {
         stored.copies[slot] = CopyRef{};
         continue;
       }
@@ -128,7 +127,7 @@ void ExtentMap::catch_up(Extent extent, const FleetView& before) {
     const DonorView& was = before[copy.donor()];
     const DonorView& is = view_[copy.donor()];
     if (is.forged && !was.forged && copy.granted && written(extent)) suspect_forgery(extent, copy.id());
-    if (is.health == Health::gone || (!is.up() && !copy.granted)) {
+    if (is.gone() || (!is.up() && !copy.granted)) {
       remove(extent, copy.id());
     } else if (may_have_lost_pages(extent, was, is)) {
       doubt(extent, copy.id());
@@ -194,7 +193,7 @@ void ExtentMap::adopt_spares(Extent extent) {
     const auto clashes = [&](const Copy& copy) {
       return copy.donor() == spare.donor() || copy.id() == spare.id();
     };
-    if (view_[spare.donor()].health == Health::gone) {
+    if (view_[spare.donor()].gone()) {
       fleet_.copies.release(spare.ref);
     } else if (is_up(spare) && std::ranges::none_of(held, clashes) &&
                (held.size() < kMaxCopies || !std::ranges::all_of(held, is_up))) {

@@ -8,8 +8,12 @@
 
 #include "base/mapping.h"
 #include "host/fleet/fleet.h"
+#include "host/fleet/process_groups.h"
+#include "host/fleet/run_room.h"
 
 namespace farfence::host {
+
+struct Stray;
 
 using PageSet = std::bitset<kExtentPages>;
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "host/fleet/host_copies.h"
+
 namespace farfence::host {
 namespace {
 

@@ -1,5 +1,8 @@
 #include "host/replicas/grants.h"
 
+#include "host/fleet/host_room.h"
+#include "host/fleet/placer.h"
+
 namespace farfence::host {
 
 channel::Refusal Grants::add_copy(Extent extent, const Copies& partners, Ceiling ceiling, Instant now) {

@@ -2,7 +2,9 @@
 
 #include <map>
 
+#include "host/fleet/balance.h"
 #include "host/link/outgoing.h"
+#include "host/link/retries.h"
 #include "host/replicas/extent_map.h"
 
 namespace farfence::host {

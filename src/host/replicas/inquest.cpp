@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "host/fleet/host_copies.h"
+
 namespace farfence::host {
 
 void Inquest::doubt(Extent extent) {

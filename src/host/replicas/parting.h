@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "host/fleet/room_claim.h"
 #include "host/replicas/replicas.h"
 #include "host/replicas/standstill.h"
 

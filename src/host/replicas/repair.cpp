@@ -3,6 +3,10 @@
 #include <algorithm>
 #include <ranges>
 
+#include "host/fleet/balancer.h"
+#include "host/fleet/host_room.h"
+#include "host/fleet/placer.h"
+
 namespace farfence::host {
 namespace {
 
@@ -92,7 +96,7 @@ Copies Repair::keepers(Extent extent) const {
   Copies kept;
   for (const Copy& copy : candidates) {
     const DonorView& donor = map_.view()[copy.donor()];
-    if (!donor.up() || donor.draining || kept.size() == map_.wanted()) continue;
+    if (!donor.takes_copies() || kept.size() == map_.wanted()) continue;
     if (!map_.shares_domain(copy, kept)) kept.push_back(copy);
   }
   return kept;
@@ -160,10 +164,8 @@ void Repair::reconcile(Extent extent, Instant now) {
       map_.waited_for(extent, Waiter::write) && map_.domains_of(map_.write_targets(extent)) < map_.wanted();
   if (write_lacks_places) add_copies(extent, map_.wanted(), now);
   const bool urgent = map_.waited_for(extent, Waiter::read);
-  const bool in_grace = std::ranges::any_of(copies, [&](const Copy& copy) {
-    const DonorView& donor = map_.view()[copy.donor()];
-    return donor.health == Health::silent || donor.expected || (donor.up() && donor.late);
-  });
+  const bool in_grace =
+      std::ranges::any_of(copies, [&](const Copy& copy) { return map_.view()[copy.donor()].in_grace(); });
   if ((in_grace || std::ranges::any_of(kept, &Copy::doubted)) && !urgent) {
     if (!write_lacks_places) unplaced_.erase(extent);
     return end_job(extent);

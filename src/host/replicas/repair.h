@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "host/fleet/repair_throttle.h"
 #include "host/replicas/audits.h"
 #include "host/replicas/clearing.h"
 #include "host/replicas/extent_ring.h"

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "host/fleet/wants.h"
 #include "host/replicas/extent_map.h"
 
 namespace farfence::host {

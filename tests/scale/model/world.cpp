@@ -4,6 +4,8 @@
 
 #include <numeric>
 
+#include "host/fleet/discovery.h"
+
 namespace farfence::scale {
 namespace {
 

@@ -1,5 +1,6 @@
 #include "sim/nodes/daemon.h"
 
+#include "host/fleet/reservations.h"
 #include "sim/model/program.h"
 #include "sim/nodes/donor_node.h"
 

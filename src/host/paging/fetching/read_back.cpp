@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "host/fleet/donor_watch.h"
+
 namespace farfence::host {
 namespace {
 

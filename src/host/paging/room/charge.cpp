@@ -1,6 +1,7 @@
 #include "host/paging/room/charge.h"
 
 #include "base/units.h"
+#include "host/fleet/reservations.h"
 
 namespace farfence::host {
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "host/fleet/balancer.h"
+
 namespace farfence::host {
 namespace {
 
