@@ -34,6 +34,12 @@ CLI::Option* add_time(CLI::App& app, const std::string& name, Duration& time, co
       ->type_name("TIME");
 }
 
+void add_build_option(CLI::App& app) {
+  app.add_option_function<std::string>("--build", use_build,
+                                       "Measure the daemons and libraries in this folder's bin and lib")
+      ->type_name("DIR");
+}
+
 void add_zipf(CLI::App& app, double& exponent) {
   app.add_option("--zipf", exponent, "How unevenly pages are picked; 0 is uniformly")
       ->check(CLI::Range(0.0, 0.999))

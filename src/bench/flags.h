@@ -13,6 +13,7 @@ CLI::Option* add_size(CLI::App& app, const std::string& name, uint64_t& bytes, c
                       uint64_t least = kMiB, uint64_t most = kArenaBytes);
 CLI::Option* add_time(CLI::App& app, const std::string& name, Duration& time, const std::string& help,
                       Duration least);
+void add_build_option(CLI::App& app);
 void add_zipf(CLI::App& app, double& exponent);
 void add_engine(CLI::App& app, std::string& engine);
 

@@ -5,19 +5,17 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <nlohmann/json.hpp>
-#include <random>
 
 #include "base/geometry.h"
+#include "bench/commands/commands.h"
+#include "bench/commands/invocation.h"
 #include "bench/flags.h"
-#include "bench/harness/frames.h"
-#include "bench/harness/pace.h"
 #include "bench/interrupt.h"
 #include "bench/quotas/cluster_testbed.h"
 #include "bench/quotas/command.h"
 #include "bench/quotas/player.h"
 #include "bench/scenarios/failure.h"
 #include "bench/scenarios/full_host.h"
-#include "bench/scenarios/graph_store.h"
 #include "bench/scenarios/misses.h"
 #include "bench/scenarios/one_donor.h"
 #include "bench/scenarios/speed.h"
@@ -29,33 +27,6 @@
 namespace farfence::bench {
 namespace {
 
-// What every benchmark is told, and how it answers.
-struct Invocation {
-  Setup setup{.seed = std::random_device()()};
-  bool json = false;
-
-  void add_options(CLI::App& app, Duration duration) {
-    setup.duration = duration;
-    add_time(app, "--duration", setup.duration, "How long each measurement lasts", 100ms);
-    add_options(app);
-  }
-
-  void add_options(CLI::App& app) {
-    app.add_option("--seed", setup.seed, "Default: a fresh one");
-    app.add_flag("--json", json, "Print JSON instead of a table");
-  }
-
-  void print(const Results& results, bool with_trials = true) const {
-    if (json) {
-      fmt::print("{}\n", results_as_json(results).dump(2));
-      return;
-    }
-    if (with_trials && !results.trials.empty()) fmt::print("\n{}", trials_table(results.trials));
-    if (!results.figures.empty()) fmt::print("\n{}", figures_table(results.figures));
-    if (!results.summary.empty()) fmt::print("\n{}", results.summary);
-  }
-};
-
 constexpr std::array<const char*, 5> kKindHelp = {"A graph service with open-loop queries",
                                                   "A scan, pass after pass", "Random page accesses",
                                                   "A loop of fork and mprotect", "Joins in an SQL engine"};
@@ -63,19 +34,6 @@ constexpr std::array<const char*, 5> kKindHelp = {"A graph service with open-loo
 CLI::App& add_command(CLI::App& parent, Kind kind) {
   const auto index = static_cast<size_t>(kind);
   return *parent.add_subcommand(std::string(kKindNames.at(index)), kKindHelp.at(index));
-}
-
-// Runs a benchmark that has processes to tidy up after.
-template <typename Body>
-void on_run(CLI::App& app, const Invocation& invocation, Body body) {
-  app.callback([&invocation, body] {
-    catch_interrupts();
-    show_progress(fmt::format("seed {}", invocation.setup.seed));
-    const unsigned mtu = invocation.setup.cluster.mtu;
-    if (mtu != 0) use_real_frames(mtu);
-    body();
-    if (mtu != 0) fmt::print(stderr, "{}\n", describe_frames());
-  });
 }
 
 // Each command owns its options, and adds itself to its parent when constructed.
@@ -92,7 +50,7 @@ class TrialCommand {
     add_size(app, "--scan-size", scan_bytes_, "Of each of those");
     app.add_flag("--storm", storm_, "A 64-thread random reader beside it");
     add_cluster_options(app, invocation_.setup.cluster);
-    on_run(app, invocation_, [this, &app] { run(app.get_name()); });
+    invocation_.on_run(app, [this, &app] { run(app.get_name()); });
   }
 
  private:
@@ -145,14 +103,14 @@ class FullHostCommand {
     app.add_option("--donors", host_.donors)->check(CLI::Range(3, 100))->capture_default_str();
     app.add_option(
            "--only", host_.only,
-           "These phases: alone, the neighbours' name, restarted (a host daemon; not by default), killed")
+           "These phases: native, alone, the neighbours' name, restarted (a host daemon; not by default), killed")
         ->delimiter(',')
         ->check([this](const std::string& phase) { return CLI::IsMember(host_.phases())(phase); });
     app.add_flag("--until-repaired", host_.until_repaired,
                  "After the kill, go on until every page has two copies");
     app.add_flag_callback("--no-floor", [this] { host_.floor = false; }, "Do not measure the floors");
     add_link_options(app, invocation_.setup.cluster);
-    on_run(app, invocation_, [this] { invocation_.print(run_full_host(invocation_.setup, host_)); });
+    invocation_.on_run(app, [this] { invocation_.print(run_full_host(invocation_.setup, host_)); });
   }
 
  private:
@@ -160,54 +118,15 @@ class FullHostCommand {
   FullHost host_ = FullHost::for_this_machine();
 };
 
-class StoreCommand {
- public:
-  explicit StoreCommand(CLI::App& parent) {
-    CLI::App& app =
-        *parent.add_subcommand("store", "A graph in memcached, Redis or Valkey, against a native twin");
-    app.add_option("server", store_.server, "memcached, redis-server or valkey-server, or a path to one")
-        ->required();
-    invocation_.add_options(app, 2s);
-    app.add_flag_callback(
-        "--mix", [this] { store_.choose_mix(); },
-        "Values in place of the graph, with Zipf 0.99 and 31% writes; 512 MiB by default");
-    add_size(app, "--size", store_.bytes, "Of the data in the server, roughly", 16 * kMiB);
-    app.add_option("--local", store_.local_share, "The share of its memory that is reserved")
-        ->check(CLI::Range(0.01, 2.0))
-        ->capture_default_str();
-    app.add_option("--headroom", store_.headroom_share, "The share of its memory that a snapshot may take")
-        ->check(CLI::Range(0.0, 1.0))
-        ->capture_default_str();
-    app.add_option("--rate", store_.rate, "Queries a second")
-        ->check(CLI::Range(1.0, 1e9))
-        ->capture_default_str();
-    app.add_option("--rounds", store_.rounds, "Turns that each twin takes")
-        ->check(CLI::Range(1, 1000))
-        ->capture_default_str();
-    add_time(app, "--snapshot-for", store_.save_patience, "How long a snapshot is followed", 100ms);
-    app.add_option("--scanner", store_.scanner,
-                   "A shell command to run in place of the two scans. It must print once it is scanning");
-    app.add_option("--only", store_.phases, "These phases")
-        ->delimiter(',')
-        ->check(CLI::IsMember(kGraphStorePhases));
-    add_link_options(app, invocation_.setup.cluster);
-    on_run(app, invocation_, [this] { invocation_.print(run_graph_store(invocation_.setup, store_)); });
-  }
-
- private:
-  Invocation invocation_;
-  GraphStore store_;
-};
-
 class DemoCommand {
  public:
   explicit DemoCommand(CLI::App& parent) {
     CLI::App& app =
-        *parent.add_subcommand("demo", "A graph service alone, and beside scans without and with the fence");
+        *parent.add_subcommand("demo", "A graph service natively, alone, and beside scans without and with the fence");
     invocation_.add_options(app, 8s);
     app.add_flag("--hints", graph_.hints, "The service calls farfence_fetch");
     add_link_options(app, invocation_.setup.cluster);
-    on_run(app, invocation_,
+    invocation_.on_run(app,
            [this] { invocation_.print(run_demo(invocation_.setup, graph_service(graph_))); });
   }
 
@@ -226,7 +145,7 @@ class FailureCommand {
     app.add_option("--only", only_, "One part; restarts runs only when named")
         ->check(CLI::IsMember({"donors", "reservation", "restarts"}));
     add_link_options(app, invocation_.setup.cluster);
-    on_run(app, invocation_, [this] { run(); });
+    invocation_.on_run(app, [this] { run(); });
   }
 
  private:
@@ -263,7 +182,7 @@ class MissesCommand {
     add_zipf(app, misses_.zipf);
     app.add_option("--donors", cluster.donors)->check(CLI::Range(3, 1000))->capture_default_str();
     add_link_options(app, cluster);
-    on_run(app, invocation_,
+    invocation_.on_run(app,
            [this] { invocation_.print(run_misses(invocation_.setup, misses_), /*with_trials=*/false); });
   }
 
@@ -288,7 +207,7 @@ class DonorCommand {
         ->delimiter(',')
         ->check(CLI::IsMember(kOneDonorParts));
     add_link_options(app, invocation_.setup.cluster);
-    on_run(app, invocation_, [this] { invocation_.print(run_one_donor(invocation_.setup, donor_)); });
+    invocation_.on_run(app, [this] { invocation_.print(run_one_donor(invocation_.setup, donor_)); });
   }
 
  private:
@@ -304,7 +223,7 @@ class StallsCommand {
     invocation_.add_options(app);
     add_size(app, "--size", bytes_, "Of the memory that is forked and unmapped", 16 * kMiB);
     add_link_options(app, invocation_.setup.cluster);
-    on_run(app, invocation_, [this] { invocation_.print(run_stalls(invocation_.setup, bytes_)); });
+    invocation_.on_run(app, [this] { invocation_.print(run_stalls(invocation_.setup, bytes_)); });
 
     CLI::App& inner = *workloads.add_subcommand("stalls")->group("");
     invocation_.add_options(inner);
@@ -330,7 +249,7 @@ class SpeedCommand {
     invocation_.add_options(app, 3s);
     app.add_option("--only", only_, "These rows")->delimiter(',')->check(CLI::IsMember(speed_row_names()));
     add_link_options(app, invocation_.setup.cluster);
-    on_run(app, invocation_,
+    invocation_.on_run(app,
            [this] { invocation_.print(run_speed(invocation_.setup, only_), /*with_trials=*/false); });
   }
 
@@ -396,7 +315,6 @@ int parse_and_run(int argc, char** argv) {
   CLI::App app("Benchmarks that check every value they read.", "farfence bench");
   app.require_subcommand(1);
   FullHostCommand full_host(app);
-  StoreCommand store(app);
   DemoCommand demo(app);
   TrialCommand trials[] = {{app, Kind::graph}, {app, Kind::scan}, {app, Kind::random}};
   MissesCommand misses(app);
@@ -405,6 +323,7 @@ int parse_and_run(int argc, char** argv) {
   FailureCommand failure(app);
   CLI::App& quotas = *app.add_subcommand("quotas", "How the controller divides the cache");
   make_quotas_command(quotas, make_cluster_testbed);
+  add_build_option(quotas);
   quotas.preparse_callback([](size_t) { catch_interrupts(); });
 
   CLI::App& alone =
@@ -417,6 +336,7 @@ int parse_and_run(int argc, char** argv) {
                                  {alone, Kind::join}};
   StallsCommand stalls(app, alone);
   CallsCommand calls(alone);
+  add_twin_commands(app, alone);
   alone.add_subcommand("play")->group("")->add_option_function<std::string>("program", play)->required();
 
   try {

@@ -3,6 +3,19 @@
 #include <nlohmann/json.hpp>
 
 namespace farfence::bench {
+namespace {
+
+constexpr std::array kPagingCounters{std::pair("misses", &Paging::misses), std::pair("faults", &Paging::faults),
+                                     std::pair("pages_read", &Paging::pages_read),
+                                     std::pair("pages_written", &Paging::pages_written)};
+
+}  // namespace
+
+Paging& Paging::operator+=(const Paging& more) {
+  for (const auto& [key, counter] : kPagingCounters) this->*counter += more.*counter;
+  duration += more.duration;
+  return *this;
+}
 
 Census::Census(const Cluster& cluster) {
   if (cluster.dir().empty()) return;
@@ -14,21 +27,27 @@ Census::Census(const Cluster& cluster) {
     if (host.at("state") == "down") continue;
     hosts.push_back(host.at("pid"));
     for (const nlohmann::json& partition : host.at("partitions")) {
-      pages_read[partition.at("name")] += partition.at("pages_read").get<uint64_t>();
+      Paging& sum = paging[partition.at("name")];
+      for (const auto& [key, counter] : kPagingCounters) sum.*counter += partition.at(key).get<double>();
     }
   }
 }
 
-std::optional<double> Census::fetched_gib_per_second(const std::vector<std::string>& runs,
-                                                     const Census& earlier) const {
-  if (hosts.empty()) return std::nullopt;
-  double pages = 0;
-  for (const auto& [run, count] : pages_read) {
-    if (std::ranges::count(runs, run) == 0) continue;
-    const auto before = earlier.pages_read.find(run);
-    pages += static_cast<double>(count) - (before == earlier.pages_read.end() ? 0 : before->second);
+std::vector<pid_t> Census::daemons() const {
+  std::vector<pid_t> all = hosts;
+  all.insert(all.end(), donors.begin(), donors.end());
+  return all;
+}
+
+Paging Census::since(const Census& earlier, const std::vector<std::string>& runs) const {
+  Paging change{.duration = time - earlier.time};
+  for (const std::string& run : runs) {
+    if (!paging.contains(run)) continue;
+    const Paging before = earlier.paging.contains(run) ? earlier.paging.at(run) : Paging();
+    for (const auto& [key, counter] : kPagingCounters)
+      change.*counter += paging.at(run).*counter - before.*counter;
   }
-  return pages * kPageBytes / kGiB / to_seconds(time - earlier.time);
+  return change;
 }
 
 }  // namespace farfence::bench

@@ -7,6 +7,26 @@
 #include "bench/must.h"
 
 namespace farfence::bench {
+namespace {
+
+std::string& farfence_program() {
+  static std::string path = sibling_program("farfence");
+  return path;
+}
+
+}  // namespace
+
+void use_build(const std::filesystem::path& folder) {
+  const std::filesystem::path root = std::filesystem::absolute(folder);
+  for (const char* file : {"bin/farfence", "lib/libfarfence.so"}) {
+    if (!std::filesystem::exists(root / file)) give_up("--build: {} has no {}", folder.native(), file);
+  }
+  farfence_program() = root / "bin/farfence";
+  // Workloads link libfarfence, which must be of the same release as the preload.
+  const char* const others = std::getenv("LD_LIBRARY_PATH");
+  const std::string libraries = (root / "lib").native() + (others != nullptr ? fmt::format(":{}", others) : "");
+  setenv("LD_LIBRARY_PATH", libraries.c_str(), 1);
+}
 
 void ClusterOptions::fit_donors(uint64_t far_bytes) {
   // Batch work may fill 90% of all donors but one. Placement is not quite even.
@@ -46,7 +66,7 @@ void Cluster::remove() const noexcept {
 
 Command Cluster::command(const std::string& verb) const {
   const bool by_dir = !options_.dir.empty();
-  return {sibling_program("farfence"), verb,
+  return {farfence_program(), verb,
           by_dir ? "--dir=" + options_.dir : "--socket=" + options_.socket};
 }
 
@@ -58,6 +78,7 @@ void Cluster::start() const {
                                        fmt::format("--latency={}ns", options_.latency.count()),
                                        fmt::format("--link={}bit", options_.link_bits_per_second)};
   if (options_.two_classes) up.emplace_back("--two-classes");
+  if (options_.unbacked) up.emplace_back("--unbacked");
   if (!options_.fence) up.emplace_back("--no-fence");
   if (!options_.damping) up.emplace_back("--no-damping");
   if (!options_.donors_poll) up.emplace_back("--donor-option=polling-cores=0");
@@ -73,15 +94,15 @@ std::vector<pid_t> Cluster::pids(const std::string& role) const {
   return role == "hosts" ? census.hosts : census.donors;
 }
 
-std::vector<pid_t> Cluster::daemons() const {
-  Census census(*this);
-  std::ranges::copy(census.donors, std::back_inserter(census.hosts));
-  return census.hosts;
+std::vector<pid_t> Cluster::daemons() const { return Census(*this).daemons(); }
+
+void Cluster::give(const std::string& run, uint64_t bytes) const {
+  output_of(command("set") + Command{run, fmt::format("--reserve={}", bytes), fmt::format("--limit={}", bytes)});
 }
 
 Command Cluster::run(const std::string& name, uint64_t reserve_bytes, uint64_t limit_bytes,
                      unsigned further_host) const {
-  Command words = command("run") + Command{"--name=" + name};
+  Command words = command("run") + Command{"--name=" + name} + options_.run_options;
   if (!options_.dir.empty()) words.push_back(fmt::format("--host={}", options_.host + further_host));
   if (limit_bytes == 0) limit_bytes = reserve_bytes;
   if (reserve_bytes > 0) words.push_back(fmt::format("--reserve={}", reserve_bytes));

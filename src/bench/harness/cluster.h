@@ -8,6 +8,10 @@
 
 namespace farfence::bench {
 
+// From now on, clusters and the programs in them use this build's or installation's farfence, and not the one
+// beside the benchmark.
+void use_build(const std::filesystem::path& folder);
+
 struct ClusterOptions {
   // A running cluster, named by one of these. Without them the benchmark starts its own, from the rest.
   std::string dir;
@@ -24,7 +28,10 @@ struct ClusterOptions {
   bool fence = true;
   bool damping = true;
   bool donors_poll = true;
-  unsigned mtu = 0;  // Of real frames. Zero: plain loopback.
+  bool unbacked = false;  // Donors take memory only as it is written.
+  unsigned mtu = 0;       // Of real frames. Zero: plain loopback.
+
+  Command run_options;  // For every `farfence run`.
 
   // Unless their size is set, gives the donors just enough to admit this much far memory, which also lets
   // them repair the loss of one.
@@ -53,6 +60,8 @@ class Cluster {
   // service alone on its host would get the whole cache.
   [[nodiscard]] Command run(const std::string& name, uint64_t reserve_bytes, uint64_t limit_bytes = 0,
                             unsigned further_host = 0) const;
+  // Makes this both the reservation and the limit of a run.
+  void give(const std::string& run, uint64_t bytes) const;
 
  private:
   void remove() const noexcept;

@@ -46,4 +46,14 @@ std::optional<double> CpuUse::cores() const {
   return to_seconds(*total) / to_seconds(clock_now() - start_);
 }
 
+Duration StolenTime::total() {
+  constexpr int kStealColumn = 8;
+  std::ifstream stat("/proc/stat");
+  std::string label;
+  int64_t ticks = 0;
+  stat >> label;
+  for (int column = 0; column < kStealColumn; ++column) stat >> ticks;
+  return Duration(1s) / sysconf(_SC_CLK_TCK) * ticks;
+}
+
 }  // namespace farfence::bench

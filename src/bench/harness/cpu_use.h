@@ -31,6 +31,19 @@ class CpuUse {
   std::map<pid_t, Duration> used_at_start_;
 };
 
+// The time from now on in which this machine's CPUs have work, and the hypervisor runs something else.
+class StolenTime {
+ public:
+  // The mean so far.
+  [[nodiscard]] double cores() const { return to_seconds(total() - before_) / to_seconds(clock_now() - start_); }
+
+ private:
+  static Duration total();
+
+  Instant start_ = clock_now();
+  Duration before_ = total();
+};
+
 // All that far memory burns from now on: the daemons, and the threads that it adds to some programs.
 class FarCpuUse {
  public:

@@ -7,6 +7,15 @@
 namespace farfence::bench {
 namespace {
 
+// It fails only for a thread that has ended, since the CPUs are some of our own.
+void confine_thread(pid_t thread, const Cpus& cpus) {
+  cpu_set_t set{};
+  for (const int cpu : cpus) CPU_SET(cpu, &set);
+  sched_setaffinity(thread, sizeof set, &set);
+}
+
+}  // namespace
+
 Cpus allowed_cpus() {
   cpu_set_t set{};
   sched_getaffinity(0, sizeof set, &set);
@@ -16,15 +25,6 @@ Cpus allowed_cpus() {
   }
   return cpus;
 }
-
-// It fails only for a thread that has ended, since the CPUs are some of our own.
-void confine_thread(pid_t thread, const Cpus& cpus) {
-  cpu_set_t set{};
-  for (const int cpu : cpus) CPU_SET(cpu, &set);
-  sched_setaffinity(thread, sizeof set, &set);
-}
-
-}  // namespace
 
 Machines Machines::divide() {
   const Cpus all = allowed_cpus();

@@ -8,6 +8,9 @@ namespace farfence::bench {
 
 using Cpus = std::vector<int>;
 
+// The calling thread's.
+Cpus allowed_cpus();
+
 // This process's CPUs, as two machines. The donors get the last quarter; with under four, both get all.
 struct Machines {
   Cpus host;

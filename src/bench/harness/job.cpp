@@ -9,12 +9,18 @@ namespace {
 constexpr int kChildMeterFd = 3;
 
 Command command_for(const Cluster& cluster, const JobSpec& spec) {
-  return cluster.run(spec.name, spec.reserve_bytes, spec.limit_bytes, spec.host) +
+  return (spec.native ? Command() : cluster.run(spec.name, spec.reserve_bytes, spec.limit_bytes, spec.host)) +
          Command{sibling_program("farfence-bench"), "workload"} + spec.workload.arguments() +
          Command{fmt::format("--meter-fd={}", kChildMeterFd)};
 }
 
 }  // namespace
+
+JobSpec native_twin(JobSpec spec) {
+  spec.native = true;
+  spec.reserve_bytes = 0;
+  return spec;
+}
 
 uint64_t far_bytes_of(const std::vector<JobSpec>& specs) {
   uint64_t total = 0;

@@ -15,7 +15,11 @@ struct JobSpec {
   Session session = Session::inherited;
   uint64_t limit_bytes = 0;
   unsigned host = 0;  // Counted from the cluster's chosen one.
+  bool native = false;  // Outside farfence, with all its memory local.
 };
+
+// The same workload outside farfence.
+JobSpec native_twin(JobSpec spec);
 
 // What these commit at most.
 uint64_t far_bytes_of(const std::vector<JobSpec>& specs);

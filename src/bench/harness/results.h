@@ -5,7 +5,7 @@
 
 namespace farfence::bench {
 
-enum class Unit : uint8_t { seconds, per_second, gib_per_second, cores, count };
+enum class Unit : uint8_t { seconds, per_second, gib_per_second, cores, count, share, bytes };
 
 struct Target {
   enum Bound : bool { at_most, at_least };

@@ -36,11 +36,15 @@ std::string quantity(double value, Unit unit) {
     case Unit::seconds:
       return format_duration(Duration(std::llround(value * 1e9)));
     case Unit::per_second:
-      return fmt::format("{:.1f}k/s", value / 1000);
+      return fmt::format("{:.{}f}k/s", value / 1000, value < 10'000 ? 2 : 1);
     case Unit::gib_per_second:
       return fmt::format("{:.2f} GiB/s", value);
     case Unit::count:
       return decimal(value);
+    case Unit::share:
+      return fmt::format("{:.1f}%", value * 100);
+    case Unit::bytes:
+      return format_size(std::llround(std::max(value, 0.0)));
     case Unit::cores:
       break;
   }
@@ -115,6 +119,7 @@ std::vector<Metric> metrics() {
       {"cores, added to programs", [](const Trial& trial) { return decimal(trial.added_cores); }},
       own_cores("cores, services' own", Kind::graph),
       own_cores("cores, scans' own", Kind::scan),
+      {"cores, stolen by the hypervisor", [](const Trial& trial) { return decimal(trial.stolen_cores); }},
       {"threads, host daemon",
        [](const Trial& trial) {
          return trial.host_threads > 0 ? std::to_string(trial.host_threads) : kBlank;

@@ -84,7 +84,7 @@ void Watch::follow(const std::stop_token& stop) {
 
 Trial Watch::finish(const std::string& name) {
   thread_ = {};
-  Trial trial{.name = name};
+  Trial trial{.name = name, .stolen_cores = stolen_.cores()};
   for (const Followed& one : followed_) {
     const double added = one.added_threads.cores().value_or(0);
     trial.added_cores = trial.added_cores.value_or(0) + added;
@@ -92,8 +92,10 @@ Trial Watch::finish(const std::string& name) {
                           one.all_threads.cores().value_or(0) - added});
   }
   const Census after(cluster_);
-  for (size_t i = 0; i < followed_.size(); ++i) {
-    trial.jobs[i].fetched_gib_per_second = after.fetched_gib_per_second(followed_[i].runs, before_);
+  for (size_t i = 0; i < followed_.size() && !after.hosts.empty(); ++i) {
+    const Paging paging = after.since(before_, followed_[i].runs);
+    trial.jobs[i].fetched_gib_per_second = paging.gib_per_second(paging.pages_read);
+    trial.jobs[i].written_gib_per_second = paging.gib_per_second(paging.pages_written);
   }
   hosts_.add(after.hosts);
   donors_.add(after.donors);

@@ -16,6 +16,7 @@ struct JobResult {
   double own_cores = 0;  // Without the threads that far memory adds.
   // From donors, read-ahead included. Unknown on a cluster that is known only by its socket.
   std::optional<double> fetched_gib_per_second;
+  std::optional<double> written_gib_per_second;  // To donors, counting one copy.
 };
 
 // What one host's jobs did over one interval. The first job is the subject, and the rest its neighbours.
@@ -27,6 +28,7 @@ struct Trial {
   std::optional<double> added_cores;  // Of the threads that far memory adds to the jobs.
   std::optional<Duration> repair;
   size_t host_threads = 0;
+  double stolen_cores = 0;  // By the hypervisor, from the whole machine.
 
   [[nodiscard]] const Report& subject() const { return jobs.at(0).report; }
   [[nodiscard]] std::optional<double> cores() const;
@@ -68,6 +70,7 @@ class Watch {
   Census before_;
   CpuUse hosts_;
   CpuUse donors_;
+  StolenTime stolen_;
   std::vector<Followed> followed_;
   std::jthread thread_;
 };

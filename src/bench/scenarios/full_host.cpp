@@ -119,6 +119,17 @@ Trial measure(const std::string& phase, Jobs& jobs, const Setup& setup, const Fu
   return trial;
 }
 
+Trial measure_natively(const Cluster& idle, const std::vector<JobSpec>& specs, const Setup& setup,
+                       const FullHost& host) {
+  std::vector<JobSpec> twins;
+  std::ranges::transform(std::span(specs).first(host.services), std::back_inserter(twins), native_twin);
+  Jobs jobs(idle, setup.seed);
+  jobs.start(twins);
+  Trial trial = measure("native", jobs, setup, host);
+  jobs.stop();
+  return trial;
+}
+
 unsigned in_proportion(unsigned on_a_full_machine) {
   return std::max(on_a_full_machine * std::min(usable_cores(), kFullCpus) / kFullCpus, 1U);
 }
@@ -159,20 +170,23 @@ Results run_full_host(Setup setup, const FullHost& host) {
   const Machines machines = Machines::divide();
   const Floors floors = host.floor ? measure_floors(setup, host, machines) : Floors();
 
-  show_progress(fmt::format("filling {} services and {} {} on {} CPUs", host.services, host.jobs,
-                            host.steady_phase(), machines.host.size()));
   const std::vector<JobSpec> specs = jobs_of(host, setup.cluster.hosts);
   setup.cluster.cache_bytes = cache_for(specs);
   setup.cluster.donors = host.donors;
   setup.cluster.fit_donors(far_bytes_of(specs));
   const DividedCluster cluster(setup.cluster);
+  const auto wanted = [&](const std::string& phase) {
+    return host.only.empty() ? phase != "restarted" : std::ranges::count(host.only, phase) > 0;
+  };
+  std::vector<Trial> trials;
+  if (wanted("native")) trials.push_back(measure_natively(cluster, specs, setup, host));
+
+  show_progress(fmt::format("filling {} services and {} {} on {} CPUs", host.services, host.jobs,
+                            host.steady_phase(), machines.host.size()));
   Jobs jobs(cluster, setup.seed);
   jobs.start(specs);
-
-  std::vector<Trial> trials;
   for (const std::string& phase : host.phases()) {
-    if (host.only.empty() ? phase != "restarted" : std::ranges::count(host.only, phase) > 0)
-      trials.push_back(measure(phase, jobs, setup, host));
+    if (phase != "native" && wanted(phase)) trials.push_back(measure(phase, jobs, setup, host));
   }
   show_progress("tidying up");
   jobs.stop();

@@ -34,7 +34,7 @@ struct FullHost {
     return std::string(kNeighbourNames.at(static_cast<size_t>(neighbours)));
   }
   [[nodiscard]] std::vector<std::string> phases() const {
-    return {"alone", steady_phase(), "restarted", "killed"};
+    return {"native", "alone", steady_phase(), "restarted", "killed"};
   }
 };
 

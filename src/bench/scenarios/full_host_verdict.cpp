@@ -44,6 +44,7 @@ std::vector<Figure> figures_of(const FullHost& host, const Floors& floors, const
           {"floor", fmt::format("{}, miss {}", name_of(wait), name), Unit::seconds, to_seconds(time)});
     }
   }
+  const Trial* const native = find_phase(trials, "native");
   const Trial* const alone = find_phase(trials, "alone");
   const Trial* const full = find_phase(trials, host.steady_phase());
   const Trial* const restarted = find_phase(trials, "restarted");
@@ -64,6 +65,7 @@ std::vector<Figure> figures_of(const FullHost& host, const Floors& floors, const
     add(*full, "access p99", &Report::access_p99, "alone", alone->subject().access_p99, 1.15);
     add(*full, "query p99", &Report::query_p99, "alone", alone->subject().query_p99, 2);
   }
+  if (native != nullptr) add(*full, "query p99", &Report::query_p99, "native", native->subject().query_p99, 2);
   figures.push_back(cores_figure(*full, 5.5));
   figures.push_back({.row = full->name,
                      .measure = "neighbours' fetches",
@@ -74,6 +76,13 @@ std::vector<Figure> figures_of(const FullHost& host, const Floors& floors, const
     add(*killed, "access p99, worst second", &Report::worst_second_p99, "before", full->subject().access_p99,
         1.5);
     add(*killed, "query p99", &Report::query_p99, "before", full->subject().query_p99, 1.5);
+    if (native != nullptr) {
+      add(*killed, "query p99, worst second", &Report::worst_second_query_p99, "native",
+          native->subject().query_p99, 2);
+    }
+    figures.push_back({killed->name, "longest write, any process", Unit::seconds,
+                       to_seconds(killed->longest(&Report::longest_write)), "goal", to_seconds(20ms), at_most(1),
+                       killed->cores()});
   }
   return figures;
 }
@@ -92,17 +101,23 @@ std::string work_of(const JobResult& neighbours) {
 
 std::string summary_of(const Trial& trial) {
   const Report& services = trial.subject();
+  const std::string queries =
+      fmt::format("query {} worst {} longest {} stolen {:.2f}", micros(services.query_p99),
+                  micros(services.worst_second_query_p99), micros(services.longest_query), trial.stolen_cores);
+  if (trial.name == "native") return fmt::format("native: {}\n", queries);
   std::string line = fmt::format(
-      "{}: hit {:.1f} access {} worst {} miss {}/{}/{} query {} worst {} longest {} cores {:.1f}+{:.1f} "
-      "svc {:.1f} donor {:.1f} threads {}",
+      "{}: hit {:.1f} access {} worst {} miss {}/{}/{} write {}/{} {} cores {:.1f}+{:.1f} svc {:.1f} "
+      "donor {:.1f} threads {}",
       trial.name, services.hit_rate() * 100, micros(services.access_p99), micros(services.worst_second_p99),
       micros(services.miss_p50), micros(services.miss_p67), micros(services.miss_p99),
-      micros(services.query_p99), micros(services.worst_second_query_p99), micros(services.longest_query),
+      micros(services.longest_write), micros(trial.longest(&Report::longest_write)), queries,
       trial.host_cores.value_or(0), trial.added_cores.value_or(0), trial.jobs.front().own_cores,
       trial.donor_cores.value_or(0), trial.host_threads);
   if (trial.jobs.size() > 1 && trial.name != "alone") {
-    line += fmt::format(" jobs {} fetched {:.2f} GiB/s own {:.1f}", work_of(trial.jobs.back()),
-                        trial.neighbours_gib_per_second().value_or(0), trial.jobs.back().own_cores);
+    const JobResult& neighbours = trial.jobs.back();
+    line += fmt::format(" jobs {} fetched {:.2f} written {:.2f} GiB/s own {:.1f}", work_of(neighbours),
+                        trial.neighbours_gib_per_second().value_or(0),
+                        neighbours.written_gib_per_second.value_or(0), neighbours.own_cores);
   }
   if (trial.repair) line += fmt::format(" repair {:.1f} s", to_seconds(*trial.repair));
   return line + "\n";

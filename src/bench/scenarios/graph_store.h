@@ -1,25 +1,32 @@
-// A packaged server holds a graph, or values that change, in far memory. Its twin holds the same natively.
-// They are measured in turn.
+// A packaged server or a graph service in far memory, against its native twin: alone, beside scans, during a
+// snapshot and as a donor dies.
 #pragma once
 
 #include "bench/scenarios/mix.h"
+#include "bench/stores/values.h"
 
 namespace farfence::bench {
 
-inline constexpr std::array<const char*, 4> kGraphStorePhases = {"paced", "most", "scans", "snapshot"};
+inline constexpr std::array<const char*, 5> kGraphStorePhases = {"paced", "most", "scans", "snapshot", "killed"};
 
 struct GraphStore {
-  std::string server;  // A program: memcached, or one that speaks as Redis does.
+  std::string server;  // memcached, a program that speaks as Redis does, or a graph service's language.
   uint64_t bytes = 1536 * kMiB;
   bool mix = false;           // Values that are read and replaced, in place of the graph.
+  Traffic traffic;  // To those values.
   double local_share = 0.25;  // Of the twin's resident memory.
   double headroom_share = 1;  // Likewise, for a snapshot.
   double rate = 3000;
   unsigned rounds = 3;
+  bool collect = false;  // Each turn begins with a whole collection, and lasts at least as long.
   Duration save_patience = 60s;
   std::string
       scanner;  // A shell command, in place of the built-in scans. Its first output says that it scans.
-  std::vector<std::string> phases{kGraphStorePhases.begin(), kGraphStorePhases.end()};
+  std::vector<std::string> phases = {"paced", "most", "scans", "snapshot"};
+
+  [[nodiscard]] bool wants(const char* phase) const { return std::ranges::count(phases, phase) > 0; }
+  [[nodiscard]] bool is_memcached() const { return server.ends_with("memcached"); }
+  [[nodiscard]] bool is_service() const;
 
   // Smaller, since it is loaded with only its share local.
   void choose_mix() {

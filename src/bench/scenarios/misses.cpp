@@ -40,10 +40,10 @@ double goal_for(const WorkloadOptions& workload) {
 std::string misses_summary(const Trial& trial) {
   const Report& report = trial.subject();
   return fmt::format(
-      "{}: {:.0f}k misses/s hit {:.0f} miss {}/{} cores {:.1f}+{:.1f} own {:.1f} donor {:.1f}\n", trial.name,
+      "{}: {:.0f}k misses/s hit {:.0f} miss {}/{} cores {:.1f}+{:.1f} own {:.1f} donor {:.1f} written {:.2f} GiB/s stolen {:.2f}\n", trial.name,
       report.per_second(report.misses) / 1000, report.hit_rate() * 100, micros(report.miss_p50),
       micros(report.miss_p99), trial.host_cores.value_or(0), trial.added_cores.value_or(0),
-      trial.jobs.front().own_cores, trial.donor_cores.value_or(0));
+      trial.jobs.front().own_cores, trial.donor_cores.value_or(0), trial.jobs.front().written_gib_per_second.value_or(0), trial.stolen_cores);
 }
 
 }  // namespace
@@ -52,6 +52,7 @@ Results run_misses(const Setup& setup, const Misses& misses) {
   Results results{
       .seed = setup.seed,
       .summary = fmt::format("{} donors, Zipf {}, us; miss is p50/p99\n", setup.cluster.donors, misses.zipf)};
+  std::map<unsigned, double> without_writes;  // Misses a second, by threads.
   for (const double writes : misses.writes) {
     for (const unsigned threads : misses.threads) {
       JobSpec spec = random_reader(threads);
@@ -67,6 +68,12 @@ Results run_misses(const Setup& setup, const Misses& misses) {
                                  trial.subject().per_second(trial.subject().misses), "goal",
                                  goal_for(spec.workload), at_least(1), trial.cores()});
       results.summary += misses_summary(trial);
+      const double rate = results.figures.back().value;
+      if (writes == 0) without_writes[threads] = rate;
+      if (writes > 0 && without_writes.contains(threads)) {
+        results.figures.push_back({trial.name, "misses, against none", Unit::per_second, rate, "no writes",
+                                   without_writes[threads], at_least(0.8), trial.cores()});
+      }
     }
   }
   return results;

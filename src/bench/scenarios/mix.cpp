@@ -11,6 +11,23 @@ namespace {
 
 // With fewer CPUs than this, a service that spun between queries would take one that the daemons need.
 constexpr unsigned kCpusToSpin = 8;
+// On a quiet machine a native query takes tens of microseconds, and a hundredth of a core is stolen.
+constexpr Duration kBusyNativeP99 = 1ms;
+constexpr double kBusyStolenCores = 0.2;
+
+std::string verdict_on_demo(const std::vector<Trial>& trials) {
+  std::string text = "Query p99";
+  double stolen = 0;
+  for (const Trial& trial : trials) {
+    text += fmt::format("{} {} {}", &trial == &trials.front() ? ":" : ";", format_duration(trial.subject().query_p99),
+                        trial.name);
+    stolen = std::max(stolen, trial.stolen_cores);
+  }
+  text += fmt::format(".\nThe hypervisor stole up to {:.2f} cores.\n", stolen);
+  if (trials.front().subject().query_p99 > kBusyNativeP99 || stolen > kBusyStolenCores)
+    text += "This machine is busy, which lengthens every tail. Misses suffer more from that than native queries.\n";
+  return text;
+}
 
 }  // namespace
 
@@ -61,10 +78,12 @@ Trial run_trial(const Setup& setup, const std::string& name, const JobSpec& subj
 Results run_demo(const Setup& setup, const JobSpec& service) {
   Setup unfenced = setup;
   unfenced.cluster.fence = false;
-  return {.seed = setup.seed,
-          .trials = {run_trial(setup, "alone", service),
-                     run_trial(unfenced, "scans, fence off", service, scans(2)),
-                     run_trial(setup, "scans, fence on", service, scans(2))}};
+  Results results{.seed = setup.seed,
+                  .trials = {run_trial(setup, "native", native_twin(service)), run_trial(setup, "alone", service),
+                             run_trial(unfenced, "scans, fence off", service, scans(2)),
+                             run_trial(setup, "scans, fence on", service, scans(2))}};
+  results.summary = verdict_on_demo(results.trials);
+  return results;
 }
 
 }  // namespace farfence::bench

@@ -24,7 +24,7 @@ JobSpec random_reader(unsigned threads);
 Trial run_trial(const Setup& setup, const std::string& name, const JobSpec& subject,
                 const std::vector<JobSpec>& neighbours = {});
 
-// The graph service alone, beside scans with the fence off, and beside scans with it on.
+// The graph service natively, alone, beside scans with the fence off, and beside scans with it on.
 Results run_demo(const Setup& setup, const JobSpec& service);
 
 }  // namespace farfence::bench

@@ -20,9 +20,17 @@ constexpr Duration kDrain =
 
 }  // namespace
 
+Answered& Answered::operator+=(const Answered& more) {
+  queries += more.queries;
+  duration += more.duration;
+  made += more.made;
+  objects += more.objects;
+  return *this;
+}
+
 Queries graph_queries(const Store& store, const Adjacency& graph) {
   return {kGraphClients,
-          [&](unsigned /*client*/, const Connection& connection, Dice& dice, Exchange& exchange) {
+          [&](unsigned /*client*/, const Connection& connection, Dice& dice, Exchange& exchange) -> uint64_t {
             const auto ask = [&](std::span<const VertexId> vertices) {
               exchange.clear();
               store.ask_neighbours(graph, vertices, exchange);
@@ -30,17 +38,18 @@ Queries graph_queries(const Store& store, const Adjacency& graph) {
             };
             const VertexId start = graph.draw(dice);
             ask({&start, 1});
-            if (!dice.chance(kTwoHopShare)) return;
+            if (!dice.chance(kTwoHopShare)) return 0;
             const auto neighbours = graph.neighbours(start);
             const size_t count = std::min(neighbours.size(), kFanOut);
             ask(neighbours.subspan(dice.below(neighbours.size() - count + 1), count));
+            return 0;
           }};
 }
 
 Answered Clients::query(double rate, const std::function<void()>& wait) {
   const Instant start = clock_now();
   end_ = kNever;
-  std::vector<std::future<Histogram>> connections;
+  std::vector<std::future<Answered>> connections;
   {
     const absl::Cleanup stop = [this] { end_ = clock_now(); };
     for (unsigned client = 0; client < queries_.clients; ++client) {
@@ -50,32 +59,33 @@ Answered Clients::query(double rate, const std::function<void()>& wait) {
     wait();
   }
   Answered answered{.duration = end_.load() - start};
-  for (auto& connection : connections) answered.queries += connection.get();
+  for (auto& connection : connections) answered += connection.get();
   return answered;
 }
 
-Histogram Clients::keep_querying(unsigned client, double rate, Dice dice) {
+Answered Clients::keep_querying(unsigned client, double rate, Dice dice) {
   // So that nobody waits for queries that a failed thread will not make.
   const absl::Cleanup release = [this] { ended_ = true; };
   prctl(PR_SET_TIMERSLACK, 1);
-  const Connection connection = store_.connect();
+  const Connection connection = server_.connect();
   Exchange exchange;
-  Histogram times;
-  uint64_t made = 0;
+  Answered answered;
   for (Instant arrival = clock_now();;) {
-    if (++made % kCountedTogether == 0) total_ += kCountedTogether;
     arrival = rate > 0 ? arrival + poisson_gap(dice, rate) : clock_now();
-    if (arrival > end_.load()) return times;
+    if (arrival > end_.load()) return answered;
     std::this_thread::sleep_until(arrival);
-    if (clock_now() - kDrain < end_.load()) queries_.make_one(client, connection, dice, exchange);
-    times.record(clock_now() - arrival);
+    if (clock_now() - kDrain < end_.load()) {
+      answered.objects += queries_.make_one(client, connection, dice, exchange);
+      if (++answered.made % kCountedTogether == 0) total_ += kCountedTogether;
+    }
+    answered.queries.record(clock_now() - arrival);
   }
 }
 
 void Clients::warm_up(uint64_t queries) {
   const uint64_t goal = total_ + queries;
   ended_ = false;
-  query(0, [&] { await("the store to warm up", [&] { return total_ >= goal || ended_; }); });
+  query(0, [&] { await("the server to warm up", [&] { return total_ >= goal || ended_; }); });
 }
 
 }  // namespace farfence::bench

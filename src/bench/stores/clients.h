@@ -10,7 +10,10 @@ namespace farfence::bench {
 struct Answered {
   Histogram queries;  // From each one's scheduled arrival.
   Duration duration{};
+  uint64_t made = 0;  // Without those that were still queued at the end.
+  uint64_t objects = 0;
 
+  Answered& operator+=(const Answered& more);
   [[nodiscard]] double per_second() const {
     return static_cast<double>(queries.count()) / to_seconds(duration);
   }
@@ -19,17 +22,18 @@ struct Answered {
 // What some clients ask. Each has a number, a connection and a thread.
 struct Queries {
   unsigned clients = 0;
-  std::function<void(unsigned client, const Connection&, Dice&, Exchange&)> make_one;
+  // Gives the number of objects that the server had to read, or zero if that is unknown.
+  std::function<uint64_t(unsigned client, const Connection&, Dice&, Exchange&)> make_one;
 };
 
 // A query reads a popular vertex. Three in ten then read up to 16 of its neighbours, in one more round trip.
 Queries graph_queries(const Store& store, const Adjacency& graph);
 
-// Queries a store, and checks every answer.
+// Queries a server, and checks every answer.
 class Clients {
  public:
-  Clients(const Store& store, Queries queries, uint64_t seed)
-      : store_(store), queries_(std::move(queries)), seeds_(seed) {}
+  Clients(const Server& server, Queries queries, uint64_t seed)
+      : server_(server), queries_(std::move(queries)), seeds_(seed) {}
 
   // Queries arrive at random, `rate` a second, for as long as `wait` takes. With a
   // rate of zero, each connection's next query arrives as its last is answered.
@@ -37,9 +41,9 @@ class Clients {
   void warm_up(uint64_t queries);
 
  private:
-  Histogram keep_querying(unsigned client, double rate, Dice dice);
+  Answered keep_querying(unsigned client, double rate, Dice dice);
 
-  const Store& store_;
+  const Server& server_;
   Queries queries_;
   Dice seeds_;
   std::atomic<Instant> end_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 
 #include "base/fd.h"
@@ -18,7 +19,10 @@ struct Exchange {
   }
 };
 
-// To a server, over a Unix socket.
+Fd listen_at(const std::filesystem::path& socket);
+std::pair<Fd, Fd> socket_pair();
+
+// One end of a Unix socket.
 class Connection {
  public:
   explicit Connection(const std::filesystem::path& socket);
@@ -30,8 +34,14 @@ class Connection {
   // Says whether the answer was the expected one.
   [[nodiscard]] bool attempt(const Exchange& exchange) const;
 
+  void send(std::string_view bytes) const;
+  // Without its newline. Nothing once the other end has hung up.
+  std::optional<std::string> read_line();
+
  private:
   Fd socket_;
+  std::string received_;  // By read_line, which has given out all before `next_line_`.
+  size_t next_line_ = 0;
 };
 
 }  // namespace farfence::bench

@@ -27,9 +27,9 @@ class Memcached final : public Store {
     end_get(exchange);
   }
 
-  void get(uint32_t key, std::string_view value, Exchange& exchange) const override {
+  void get(std::span<const KeyAndValue> wanted, Exchange& exchange) const override {
     exchange.request += "get";
-    add_key(key, value, exchange);
+    for (const auto& [key, value] : wanted) add_key(key, value, exchange);
     end_get(exchange);
   }
 

@@ -67,9 +67,14 @@ class Redis final : public Store {
     }
   }
 
-  void get(uint32_t key, std::string_view value, Exchange& exchange) const override {
-    exchange.request += fmt::format(FMT_COMPILE("GET v{}\r\n"), key);
-    exchange.answer += bulk_string(value);
+  void get(std::span<const KeyAndValue> wanted, Exchange& exchange) const override {
+    exchange.request += wanted.size() > 1 ? "MGET" : "GET";
+    if (wanted.size() > 1) exchange.answer += fmt::format(FMT_COMPILE("*{}\r\n"), wanted.size());
+    for (const auto& [key, value] : wanted) {
+      exchange.request += fmt::format(FMT_COMPILE(" v{}"), key);
+      exchange.answer += bulk_string(value);
+    }
+    exchange.request += "\r\n";
   }
 
   void put(uint32_t key, std::string_view value, Exchange& exchange) const override {

@@ -3,9 +3,8 @@
 
 #include <memory>
 
-#include "bench/harness/process.h"
 #include "bench/stores/adjacency.h"
-#include "bench/stores/connection.h"
+#include "bench/stores/server.h"
 
 namespace farfence::bench {
 
@@ -19,37 +18,18 @@ struct StoreOptions {
   const Adjacency* graph = nullptr;  // Without one, it starts empty.
 };
 
-class Store {
+struct KeyAndValue {
+  uint32_t key = 0;
+  std::string value;
+};
+
+class Store : public Server {
  public:
-  Store(const Store&) = delete;
-  Store& operator=(const Store&) = delete;
-  virtual ~Store() = default;
-
-  [[nodiscard]] pid_t pid() const { return server_->pid(); }
-  [[nodiscard]] Connection connect() const { return Connection(socket()); }
-
   // Each appends a request, and its answer.
   virtual void ask_neighbours(const Adjacency& graph, std::span<const VertexId> vertices,
                               Exchange& exchange) const = 0;
-  virtual void get(uint32_t key, std::string_view value, Exchange& exchange) const = 0;
+  virtual void get(std::span<const KeyAndValue> wanted, Exchange& exchange) const = 0;
   virtual void put(uint32_t key, std::string_view value, Exchange& exchange) const = 0;
-
-  // Whether it can write a snapshot from a child process. If so, `save` starts one, and says whether it was
-  // done in time.
-  [[nodiscard]] virtual bool can_save() const { return false; }
-  virtual bool save(Duration /*patience*/) { return false; }
-
- protected:
-  Store() = default;
-
-  [[nodiscard]] const std::filesystem::path& folder() const { return folder_.path(); }
-  [[nodiscard]] std::string socket() const { return folder() / "socket"; }
-  // Returns once the server gives the answer to `greeting`.
-  void start(const Command& command, const Exchange& greeting);
-
- private:
-  ScratchFolder folder_;
-  std::optional<Process> server_;
 };
 
 // Each runs the command with options of its own after it, and returns once the server holds the graph.

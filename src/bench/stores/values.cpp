@@ -1,5 +1,7 @@
 #include "bench/stores/values.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstring>
 #include <future>
 
@@ -10,7 +12,6 @@ namespace farfence::bench {
 namespace {
 
 constexpr double kExponent = 0.99;
-constexpr double kWriteShare = 0.31;
 constexpr uint32_t kLeastValueWords = 25;
 constexpr uint32_t kMostValueWords = 225;
 constexpr uint64_t kStoredKeyBytes = 1200;  // Roughly, with a mean value.
@@ -20,8 +21,9 @@ constexpr uint32_t key_of(unsigned client, uint32_t index) { return (index * Val
 
 }  // namespace
 
-Values::Values(const Store& store, uint64_t bytes, uint64_t seed)
+Values::Values(const Store& store, uint64_t bytes, Traffic traffic, uint64_t seed)
     : store_(store),
+      traffic_(traffic),
       seed_(seed),
       client_keys_(bytes / kStoredKeyBytes / kClients),
       popularity_(client_keys_ * kClients, kExponent),
@@ -55,15 +57,27 @@ std::string Values::value_of(unsigned client, uint32_t index) const {
   return value;
 }
 
-void Values::query(unsigned client, const Connection& connection, Dice& dice, Exchange& exchange) {
+uint32_t Values::draw_index(unsigned client, Dice& dice) const {
   const uint32_t rank = popularity_.draw(dice) / kClients;
-  const uint32_t index =
-      (scatter(rank, client_keys_) + scramble(seed_ + client) % client_keys_) % client_keys_;
-  const bool write = dice.chance(kWriteShare);
-  if (write) ++versions_[client][index];
+  return (scatter(rank, client_keys_) + scramble(seed_ + client) % client_keys_) % client_keys_;
+}
+
+uint64_t Values::query(unsigned client, const Connection& connection, Dice& dice, Exchange& exchange) {
   exchange.clear();
-  (store_.*(write ? &Store::put : &Store::get))(key_of(client, index), value_of(client, index), exchange);
+  if (dice.chance(traffic_.writes)) {
+    const uint32_t index = draw_index(client, dice);
+    ++versions_[client][index];
+    store_.put(key_of(client, index), value_of(client, index), exchange);
+  } else {
+    absl::InlinedVector<KeyAndValue, 1> wanted(traffic_.keys);
+    for (KeyAndValue& one : wanted) {
+      const uint32_t index = draw_index(client, dice);
+      one = {key_of(client, index), value_of(client, index)};
+    }
+    store_.get(wanted, exchange);
+  }
   connection.carry_out(exchange);
+  return 0;
 }
 
 }  // namespace farfence::bench

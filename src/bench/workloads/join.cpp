@@ -1,7 +1,5 @@
 #include "bench/workloads/join.h"
 
-#include <sys/socket.h>
-
 #include "bench/must.h"
 
 namespace farfence::bench {
@@ -22,12 +20,6 @@ CREATE TABLE orders AS WITH n(id) AS (SELECT * FROM generate_series(0, {orders} 
 .output
 SELECT 'ready';
 )";
-
-std::pair<Fd, Fd> socket_pair() {
-  std::array<int, 2> ends{};
-  must(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "make a pair of sockets");
-  return {Fd(ends[0]), Fd(ends[1])};
-}
 
 }  // namespace
 

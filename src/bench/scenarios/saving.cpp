@@ -1,0 +1,102 @@
+#include "bench/scenarios/saving.h"
+
+#include <fmt/core.h>
+
+#include "base/units.h"
+#include "bench/harness/pace.h"
+#include "bench/scenarios/twins.h"
+
+namespace farfence::bench {
+namespace {
+
+constexpr double kAllowedSlowdown = 1.05;
+constexpr double kHopelessSlowdown = 1.3;
+// Of the native twin's memory. With the first, everything is cached.
+constexpr std::array kLocalShares = {1.2, 0.9, 0.8, 0.7, 0.6, 0.5, 0.35, 0.25};
+
+// Lowers the program's share until it is clearly too slow. What it saves is that of the last share in the
+// unbroken series that were quick enough.
+Results find_saving(const Setup& setup, const Cluster& cluster, const std::string& program, uint64_t whole_bytes,
+                    const std::function<double(double share)>& slowdown_with) {
+  Jobs scans(cluster, setup.seed);
+  start_scans_beside_twins(scans);
+  const StolenTime stolen;
+  Results results{.seed = setup.seed};
+  std::string curve;
+  double worst = 0;
+  double saved = 0;
+  for (const double share : kLocalShares) {
+    if (worst > kHopelessSlowdown) break;
+    const double slowdown = slowdown_with(share);
+    scans.check();
+    worst = std::max(worst, slowdown);
+    if (worst <= kAllowedSlowdown) saved = std::max(1 - share, 0.0);
+    results.figures.push_back({fmt::format("{:.0f}% local", share * 100), "slowdown", Unit::count, slowdown});
+    curve += fmt::format(" {:.0f}%:{:.2f}", share * 100, slowdown);
+  }
+  scans.stop();
+  results.figures.push_back({"saved", "at a slowdown of 5%", Unit::share, saved, "goal", 0.5, at_least(1)});
+  results.summary = fmt::format("{} saves {:.0f}% of {}; slowdown by local share{}; {:.2f} cores stolen\n", program,
+                                saved * 100, format_size(whole_bytes), curve, stolen.cores());
+  return results;
+}
+
+Results saving_of_joins(const Setup& setup, const GraphStore& options) {
+  JobSpec spec{kFarTwinsRun, WorkloadOptions::defaults(Kind::join)};
+  spec.workload.bytes = options.bytes;
+  spec.workload.engine = options.server;
+  spec.workload.seed = setup.seed;
+  ClusterOptions roomy = setup.cluster;
+  roomy.cache_bytes = (2 * spec.workload.most_bytes()) + (4 * kCacheBesideTwins);
+  roomy.fit_donors(far_bytes_of({spec}) + far_bytes_of(scans(2)));
+  spec.reserve_bytes = spec.workload.most_bytes();
+  const Cluster cluster(roomy);
+
+  // Only the twin whose turn it is works.
+  const auto joins_a_second = [&](Jobs& twin) {
+    const Job& job = twin.all().front();
+    job.rest(false);
+    const Recording recording(job.meter(), clock_now());
+    twin.run_for(setup.duration);
+    const Report report = recording.report(clock_now());
+    job.rest(true);
+    twin.await_rest();
+    return report.per_second(report.queries);
+  };
+  Jobs native(cluster, setup.seed);
+  native.start({native_twin(spec)});
+  joins_a_second(native);
+  const uint64_t whole_bytes = resident_bytes_of(children_of(native.pids().front()).at(0));
+  Jobs far(cluster, setup.seed);
+  far.start({spec});
+  Results results = find_saving(setup, cluster, options.server, whole_bytes, [&](double share) {
+    cluster.give(kFarTwinsRun, static_cast<uint64_t>(share * static_cast<double>(whole_bytes)));
+    joins_a_second(far);
+    double native_sum = 0;
+    double far_sum = 0;
+    for (unsigned round = 0; round < options.rounds; ++round) {
+      native_sum += joins_a_second(native);
+      far_sum += joins_a_second(far);
+    }
+    return native_sum / far_sum;
+  });
+  native.stop();
+  far.stop();
+  return results;
+}
+
+}  // namespace
+
+Results run_saving(const Setup& setup, GraphStore options) {
+  if (options.server.ends_with("duckdb") || options.server.ends_with("sqlite3")) return saving_of_joins(setup, options);
+  options.phases = {"scans"};
+  options.local_share = 0.5;  // While it is loaded.
+  Twins twins(setup, options);
+  return find_saving(setup, twins.cluster(), options.server, twins.whole_bytes(), [&](double share) {
+    twins.keep_local(share);
+    const auto [native, far] = twins.in_turn(0);
+    return native.answered.per_second() / far.answered.per_second();
+  });
+}
+
+}  // namespace farfence::bench
