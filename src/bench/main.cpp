@@ -101,9 +101,9 @@ class FullHostCommand {
         ->check(CLI::Range(1, 100))
         ->capture_default_str();
     app.add_option("--donors", host_.donors)->check(CLI::Range(3, 100))->capture_default_str();
-    app.add_option(
-           "--only", host_.only,
-           "These phases: native, alone, the neighbours' name, restarted (a host daemon; not by default), killed")
+    app.add_option("--only", host_.only,
+                   "These phases: native, alone, the neighbours' name, restarted (a host daemon; not by "
+                   "default), killed")
         ->delimiter(',')
         ->check([this](const std::string& phase) { return CLI::IsMember(host_.phases())(phase); });
     app.add_flag("--until-repaired", host_.until_repaired,
@@ -121,13 +121,13 @@ class FullHostCommand {
 class DemoCommand {
  public:
   explicit DemoCommand(CLI::App& parent) {
-    CLI::App& app =
-        *parent.add_subcommand("demo", "A graph service natively, alone, and beside scans without and with the fence");
+    CLI::App& app = *parent.add_subcommand(
+        "demo", "A graph service natively, alone, and beside scans without and with the fence");
     invocation_.add_options(app, 8s);
     app.add_flag("--hints", graph_.hints, "The service calls farfence_fetch");
     add_link_options(app, invocation_.setup.cluster);
     invocation_.on_run(app,
-           [this] { invocation_.print(run_demo(invocation_.setup, graph_service(graph_))); });
+                       [this] { invocation_.print(run_demo(invocation_.setup, graph_service(graph_))); });
   }
 
  private:
@@ -182,8 +182,8 @@ class MissesCommand {
     add_zipf(app, misses_.zipf);
     app.add_option("--donors", cluster.donors)->check(CLI::Range(3, 1000))->capture_default_str();
     add_link_options(app, cluster);
-    invocation_.on_run(app,
-           [this] { invocation_.print(run_misses(invocation_.setup, misses_), /*with_trials=*/false); });
+    invocation_.on_run(
+        app, [this] { invocation_.print(run_misses(invocation_.setup, misses_), /*with_trials=*/false); });
   }
 
  private:
@@ -249,8 +249,8 @@ class SpeedCommand {
     invocation_.add_options(app, 3s);
     app.add_option("--only", only_, "These rows")->delimiter(',')->check(CLI::IsMember(speed_row_names()));
     add_link_options(app, invocation_.setup.cluster);
-    invocation_.on_run(app,
-           [this] { invocation_.print(run_speed(invocation_.setup, only_), /*with_trials=*/false); });
+    invocation_.on_run(
+        app, [this] { invocation_.print(run_speed(invocation_.setup, only_), /*with_trials=*/false); });
   }
 
  private:
@@ -337,6 +337,7 @@ int parse_and_run(int argc, char** argv) {
   StallsCommand stalls(app, alone);
   CallsCommand calls(alone);
   add_twin_commands(app, alone);
+  add_cost_commands(app, alone);
   alone.add_subcommand("play")->group("")->add_option_function<std::string>("program", play)->required();
 
   try {

@@ -1,5 +1,6 @@
 """`farfence bench`: that its answers are right and it tidies up. Speeds are for the benchmark to judge."""
 
+import itertools
 import json
 import os
 import re
@@ -8,14 +9,16 @@ import subprocess
 
 import pytest
 
-from local_cluster import FARFENCE, MiB, farfence, process_state, wait_until
+from local_cluster import BUILD, FARFENCE, MiB, farfence, process_state, wait_until
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 # Unpaced, so that a run spans several turnovers of its cache: the hit rate swings within each.
 SMALL_GRAPH = ["graph", "--size", "64M", "--rate", "0", "--duration", "3s", "--seed", "1"]
 
 
-def bench(*words):
-    return json.loads(farfence("bench", *words, "--json", timeout=300).stdout)
+def bench(*words, **options):
+    return json.loads(farfence("bench", *words, "--json", timeout=300, **options).stdout)
 
 
 def workloads_of(results):
@@ -59,9 +62,13 @@ def test_donor_failures_lose_nothing():
 def test_a_full_host_reports_each_phase_against_its_floor():
     results = bench("full-host", "--services", "2", "--size", "16M", "--scans", "3", "--scan-size", "64M",
                     "--duration", "600ms", "--seed", "1")
-    assert [trial["name"] for trial in results["trials"]] == ["alone", "scans", "killed"]
-    assert [trial["scan_gib_per_second"] > 0 for trial in results["trials"]] == [False, True, True]
-    for trial in results["trials"]:
+    assert [trial["name"] for trial in results["trials"]] == ["native", "alone", "scans", "killed"]
+    native, *far = results["trials"]
+    assert native["workloads"][0]["hit_rate"] > 0.9999 and native["stolen_cores"] >= 0
+    assert [figure["reference"] for figure in results["figures"] if figure.get("reference_name") == "native"] == [
+        pytest.approx(native["workloads"][0]["query_p99_us"] / 1e6)] * 2
+    assert [trial["scan_gib_per_second"] > 0 for trial in far] == [False, True, True]
+    for trial in far:
         services = trial["workloads"][0]
         assert services["wrong_reads"] == 0 and 0.94 < services["hit_rate"] < 0.99
         assert 40 < services["accesses"] / services["queries"] < 60
@@ -114,7 +121,7 @@ def test_joins_are_checked(tmp_path):
     assert result.returncode == 1 and json.loads(result.stdout)["wrong_reads"] > 0
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace needs root")
+@needs_root
 def test_real_frames_carry_every_page():
     result = farfence("bench", "scan", "--size", "32M", "--cache", "16M", "--mtu", "1500", "--duration", "200ms")
     frames, mean_bytes = map(int, re.search(r"(\d+) frames of (\d+) bytes", result.stderr).groups())
@@ -124,7 +131,9 @@ def test_real_frames_carry_every_page():
 
 def test_misses_are_counted_for_each_mix():
     results = bench("misses", "--size", "32M", "--threads", "8", "--zipf", "0.5", "--duration", "300ms", "--seed", "1")
-    assert [figure["row"] for figure in results["figures"]] == ["8 threads, 0% writes", "8 threads, 30% writes"]
+    assert [figure["row"] for figure in results["figures"]] == ["8 threads, 0% writes", *["8 threads, 30% writes"] * 2]
+    assert results["figures"][-1]["reference"] == results["figures"][0]["value"]
+    assert workloads_of(results)[1]["written_gib_per_second"] > 0
     assert [workload["wrong_reads"] for workload in workloads_of(results)] == [0, 0]
     assert all(figure["cores"] > 0 for figure in results["figures"])
 
@@ -162,10 +171,104 @@ def test_a_store_answers_as_its_native_twin_does(server, phases):
 
 
 @pytest.mark.parametrize("server", ["memcached", "redis-server"])
-def test_a_store_keeps_the_values_that_replace_others(server):
-    values = values_of(bench("store", server, "--mix", "--size", "16M", "--only", "most", "--rounds", "1",
-                             "--duration", "300ms", "--seed", "1"))
-    assert set(values) == {("load", "time"), ("most", "queries")}
+@pytest.mark.parametrize("keys", ["1", "20"])
+def test_a_store_keeps_the_values_that_replace_others(server, keys):
+    values = values_of(bench("store", server, "--mix", "--keys", keys, "--size", "16M", "--only", "most",
+                             "--rounds", "1", "--duration", "300ms", "--seed", "1"))
+    assert {row for row, _ in values} == {"load", "most"}
+    assert values["load", "time"] > 0 < values["load", "written back"]
+    assert values["most", "queries"] > 0 < values["most", "pages_written a query"]
+
+
+SMALL_SERVICE = ["--size", "16M", "--rounds", "1", "--duration", "200ms", "--seed", "1"]
+
+
+@pytest.mark.parametrize("language", ["c++", "java", "go", "node", "python"])
+def test_a_service_answers_right_through_collections_and_a_death(language):
+    values = values_of(bench("service", language, *SMALL_SERVICE, "--local", "0.6", "--only", "killed"))
+    assert values["paced", "pages_read a query"] > 0 < values["killed", "longest"]
+    assert (("paced", "a collection") in values) == (language != "c++")
+
+
+def with_program(folder, name, text):
+    """An environment in which this script stands in for a program."""
+    script(folder / name, text)
+    return {**os.environ, "PATH": f"{folder}:{os.environ['PATH']}"}
+
+
+def test_a_service_that_keeps_a_stale_post_fails_the_run(tmp_path):
+    stale = "s/vertices.int(vertex)..post = Post(text)/vars(vertices[int(vertex)]).setdefault('post', Post(text))/"
+    environment = with_program(tmp_path, "python3", f'exec /usr/bin/python3 -c "$(sed "{stale}" "$1")" "$2"')
+    result = farfence("bench", "service", "python", *SMALL_SERVICE, check=False, env=environment)
+    assert result.returncode == 1 and "WRONG ANSWER" in result.stderr
+
+
+@pytest.mark.parametrize("words", ["c++", "sqlite3"])
+def test_a_saving_follows_from_the_slowdowns(words):
+    *curve, saved = bench("saving", words, *SMALL_SERVICE)["figures"]
+    quick = list(itertools.takewhile(lambda figure: figure["value"] <= 1.05, curve))
+    least_local = min([100, *(int(figure["row"].partition("%")[0]) for figure in quick)])
+    assert curve and saved["value"] == pytest.approx(1 - least_local / 100)
+
+
+@pytest.mark.parametrize("allocators, habits, count", [
+    ("glibc", "small-maps,large-maps,discard,lazy-free,seal,waves,sparse,unwritten,outgrow", 9),
+    ("jemalloc,tcmalloc,mimalloc", "buffers,grow,seal", 6),
+    ("python,java,go", "buffers,waves,sparse,unwritten,grow,recursion", 17),
+])
+def test_habits_give_the_native_sums(allocators, habits, count):
+    figures = bench("habits", "--with", allocators, "--only", habits, "--duration", "1ms", "--seed", "1")["figures"]
+    assert len([figure for figure in figures if figure.get("ratio", 0) > 0]) == count
+    assert any(figure["value"] > 0 for figure in figures if figure["measure"].endswith("faults"))
+
+
+def test_a_habit_whose_sums_differ_fails_the_run(tmp_path):
+    environment = with_program(tmp_path, "python3", 'while read -r _; do echo $$ 1000000000; done')
+    result = farfence("bench", "habits", "--with", "python", "--only", "waves", check=False, env=environment)
+    assert result.returncode == 1 and "WRONG VALUE" in result.stderr
+
+
+@needs_root
+def test_large_processes_are_timed_through_their_daemons_troubles():
+    values = values_of(bench("large", "--processes", "2", "--size", "256M", "--graph-size", "16M", "--hang", "300ms",
+                             "--duration", "200ms", "--seed", "1"))
+    assert {row for row, _ in values} == {"calls", "steady", "in-order", "killed", "hung"}
+    assert values["calls", "fork"] > 0 < values["killed", "copies checked in"]
+    assert values["hung", "longest access"] > 0.2
+
+
+@pytest.mark.parametrize("words", [["--size", "8M"], ["--size", "6M", "--engine", "sqlite3"]])
+def test_jobs_that_start_together_are_compared_with_their_best_order(words):
+    *orders, together = bench("together", "--jobs", "4", "--cache", "20M", "--passes", "1", *words)["figures"]
+    assert len(orders) > 2 and together["reference"] == min(order["value"] for order in orders)
+
+
+def on_two_cpus():
+    """For benchmarks that load every CPU that they have."""
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:2])
+
+
+def test_waits_for_leaving_pages_are_told_from_misses():
+    values = values_of(bench("leaving", "--size", "16M", "--duration", "1s", preexec_fn=on_two_cpus))
+    assert {row for row, _ in values} == {"leaving pages", "misses", "writes"}
+    assert values["misses", "longest wait"] > 6e-6
+
+
+@needs_root
+def test_a_busy_machine_takes_its_share_of_each_core():
+    result = farfence("bench", "graph", "--size", "16M", "--duration", "2s", "--busy", "--busy-share", "0.2",
+                      preexec_fn=on_two_cpus)
+    assert 10 < float(re.search(r"--busy took ([\d.]+)%", result.stderr)[1]) < 50
+
+
+def test_another_builds_programs_are_measured(tmp_path):
+    (tmp_path / "bin").mkdir()
+    (tmp_path / "lib").symlink_to(BUILD / "lib")
+    script(tmp_path / "bin/farfence", f'echo "$LD_LIBRARY_PATH" "$@" >> {tmp_path}/calls; exec {FARFENCE} "$@"')
+    bench("scan", "--size", "16M", "--duration", "100ms", "--build", tmp_path, "--run-option=--compress")
+    calls = [line.split() for line in (tmp_path / "calls").read_text().splitlines()]
+    assert {call[1] for call in calls} == {"up", "run", "status", "down"}
+    assert all(call[0].startswith(f"{tmp_path}/lib") and ("--compress" in call) == (call[1] == "run") for call in calls)
 
 
 BESIDE_SCANNER = ["store", "memcached", "--size", "16M", "--only", "scans", "--rate", "500", "--rounds", "1",
@@ -236,6 +339,9 @@ def test_speed_rows_carry_their_floor_and_target():
 @pytest.mark.parametrize("words, complaint", [
     ("graph --size 3x", "--size"),
     ("scan --size 1T", "must be from"),
+    ("service cobol", "cobol"),
+    ("store memcached --keys 20", "--mix"),
+    ("graph --busy --busy-share 0.9", "--busy-share"),
     ("speed --only nothing", "nothing"),
     ("full-host --neighbours joins --only scans", "joins"),
     ("graph --dir somewhere --cache 1G", "excludes"),

@@ -7,5 +7,7 @@ namespace farfence::bench {
 
 // store, service and saving.
 void add_twin_commands(CLI::App& bench, CLI::App& workloads);
+// habits, large, together and leaving.
+void add_cost_commands(CLI::App& bench, CLI::App& workloads);
 
 }  // namespace farfence::bench

@@ -12,7 +12,7 @@ namespace farfence::bench {
 
 void Invocation::add_options(CLI::App& app, Duration duration) {
   setup.duration = duration;
-  add_time(app, "--duration", setup.duration, "How long each measurement lasts", 100ms);
+  add_time(app, "--duration", setup.duration, "How long each measurement lasts", 1ms);
   add_options(app);
 }
 
@@ -23,22 +23,26 @@ void Invocation::add_options(CLI::App& app) {
 
 void Invocation::on_run(CLI::App& app, std::function<void()> body) {
   add_build_option(app);
-  app.add_option("--run-option", setup.cluster.run_options, "For every `farfence run`: --run-option=--compress")
+  app.add_option("--run-option", setup.cluster.run_options,
+                 "For every `farfence run`: --run-option=--compress")
       ->allow_extra_args(false);
-  app.add_flag("--busy{0.1}", busy_share,
-               "Take each core away for milliseconds, for this share of the time; needs root")
-      ->check(CLI::Range(0.0, 0.5));
+  CLI::Option* const flag =
+      app.add_flag("--busy", busy, "Take each core away for milliseconds at random; needs root");
+  app.add_option("--busy-share", busy_share, "Of each core's time")
+      ->check(CLI::Range(0.001, 0.5))
+      ->needs(flag)
+      ->capture_default_str();
   app.callback([this, body = std::move(body)] {
     catch_interrupts();
     show_progress(fmt::format("seed {}", setup.seed));
     const unsigned mtu = setup.cluster.mtu;
     if (mtu != 0) use_real_frames(mtu);
-    std::optional<BusyMachine> busy;
-    if (busy_share > 0) busy.emplace(busy_share, setup.seed);
+    std::optional<BusyMachine> machine;
+    if (busy) machine.emplace(busy_share, setup.seed);
     body();
     std::fflush(stdout);
     if (mtu != 0) fmt::print(stderr, "{}\n", describe_frames());
-    if (busy) fmt::print(stderr, "--busy took {:.1f}% of each core\n", busy->share_taken() * 100);
+    if (machine) fmt::print(stderr, "--busy took {:.1f}% of each core\n", machine->share_taken() * 100);
   });
 }
 

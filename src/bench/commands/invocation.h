@@ -12,7 +12,8 @@ namespace farfence::bench {
 struct Invocation {
   Setup setup{.seed = std::random_device()()};
   bool json = false;
-  double busy_share = 0;
+  bool busy = false;
+  double busy_share = 0.1;
 
   void add_options(CLI::App& app, Duration duration);
   void add_options(CLI::App& app);

@@ -28,22 +28,27 @@ void add_phase_options(CLI::App& app, const std::shared_ptr<TwinCommand>& comman
   app.add_option("--local", store.local_share, "The share of its memory that is reserved")
       ->check(CLI::Range(0.01, 2.0))
       ->capture_default_str();
-  app.add_option("--rate", store.rate, "Queries a second")->check(CLI::Range(1.0, 1e9))->capture_default_str();
+  app.add_option("--rate", store.rate, "Queries a second")
+      ->check(CLI::Range(1.0, 1e9))
+      ->capture_default_str();
   app.add_option("--scanner", store.scanner,
                  "A shell command to run in place of the two scans. It must print once it is scanning");
   app.add_option("--only", store.phases, "These phases")
       ->delimiter(',')
       ->check(CLI::IsMember(kGraphStorePhases))
       ->capture_default_str();
-  command->invocation.on_run(
-      app, [command] { command->invocation.print(run_graph_store(command->invocation.setup, command->store)); });
+  command->invocation.on_run(app, [command] {
+    command->invocation.print(run_graph_store(command->invocation.setup, command->store));
+  });
 }
 
 void add_store_command(CLI::App& bench) {
-  CLI::App& app = *bench.add_subcommand("store", "A graph in memcached, Redis or Valkey, against a native twin");
+  CLI::App& app =
+      *bench.add_subcommand("store", "A graph in memcached, Redis or Valkey, against a native twin");
   const auto command = std::make_shared<TwinCommand>();
   GraphStore& store = command->store;
-  app.add_option("server", store.server, "memcached, redis-server or valkey-server, or a path to one")->required();
+  app.add_option("server", store.server, "memcached, redis-server or valkey-server, or a path to one")
+      ->required();
   // It comes before --size, which changes what it has set.
   CLI::Option* const mix = app.add_flag_callback(
       "--mix", [&store] { store.choose_mix(); },
@@ -64,11 +69,11 @@ void add_store_command(CLI::App& bench) {
 }
 
 void add_service_command(CLI::App& bench) {
-  CLI::App& app =
-      *bench.add_subcommand("service", "A graph of linked objects in one of five languages, against a native twin");
+  CLI::App& app = *bench.add_subcommand(
+      "service", "A graph of linked objects in one of five languages, against a native twin");
   const auto command = std::make_shared<TwinCommand>();
   GraphStore& store = command->store;
-  store = {.bytes = 256 * kMiB, .rate = 500, .collect = true, .phases = {"most", "paced"}};
+  store = {.bytes = 128 * kMiB, .rate = 500, .collect = true, .phases = {"most", "paced"}};
   app.add_option("language", store.server)->required()->check(CLI::IsMember(kLanguages));
   app.add_flag_callback(
       "--no-collections", [&store] { store.collect = false; },
@@ -77,7 +82,8 @@ void add_service_command(CLI::App& bench) {
 }
 
 void add_saving_command(CLI::App& bench) {
-  CLI::App& app = *bench.add_subcommand("saving", "The memory that can be far at a slowdown of 5%, beside scans");
+  CLI::App& app =
+      *bench.add_subcommand("saving", "The memory that can be far at a slowdown of 5%, beside scans");
   const auto command = std::make_shared<TwinCommand>();
   command->store.bytes = 256 * kMiB;
   app.add_option("program", command->store.server,

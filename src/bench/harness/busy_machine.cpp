@@ -30,7 +30,8 @@ BusyMachine::BusyMachine(double share, uint64_t seed) {
 }
 
 double BusyMachine::share_taken() const {
-  return to_seconds(Duration(taken_)) / to_seconds(clock_now() - start_) / static_cast<double>(threads_.size());
+  return to_seconds(Duration(taken_)) / to_seconds(clock_now() - start_) /
+         static_cast<double>(threads_.size());
 }
 
 void BusyMachine::keep_taking(const std::stop_token& stop, double share, Dice dice) {
@@ -39,7 +40,8 @@ void BusyMachine::keep_taking(const std::stop_token& stop, double share, Dice di
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any nothing;
-  while (!nothing.wait_for(lock, stop, poisson_gap(dice, 1 / mean_gap), [&] { return stop.stop_requested(); })) {
+  while (
+      !nothing.wait_for(lock, stop, poisson_gap(dice, 1 / mean_gap), [&] { return stop.stop_requested(); })) {
     const auto length = kShortestTheft * std::pow(kTheftRange, dice.fraction());
     const Instant began = clock_now();
     while (clock_now() - began < length) {

@@ -5,9 +5,9 @@
 namespace farfence::bench {
 namespace {
 
-constexpr std::array kPagingCounters{std::pair("misses", &Paging::misses), std::pair("faults", &Paging::faults),
-                                     std::pair("pages_read", &Paging::pages_read),
-                                     std::pair("pages_written", &Paging::pages_written)};
+constexpr std::array kPagingCounters{
+    std::pair("misses", &Paging::misses), std::pair("faults", &Paging::faults),
+    std::pair("pages_read", &Paging::pages_read), std::pair("pages_written", &Paging::pages_written)};
 
 }  // namespace
 

@@ -24,7 +24,8 @@ void use_build(const std::filesystem::path& folder) {
   farfence_program() = root / "bin/farfence";
   // Workloads link libfarfence, which must be of the same release as the preload.
   const char* const others = std::getenv("LD_LIBRARY_PATH");
-  const std::string libraries = (root / "lib").native() + (others != nullptr ? fmt::format(":{}", others) : "");
+  const std::string libraries =
+      (root / "lib").native() + (others != nullptr ? fmt::format(":{}", others) : "");
   setenv("LD_LIBRARY_PATH", libraries.c_str(), 1);
 }
 
@@ -66,8 +67,7 @@ void Cluster::remove() const noexcept {
 
 Command Cluster::command(const std::string& verb) const {
   const bool by_dir = !options_.dir.empty();
-  return {farfence_program(), verb,
-          by_dir ? "--dir=" + options_.dir : "--socket=" + options_.socket};
+  return {farfence_program(), verb, by_dir ? "--dir=" + options_.dir : "--socket=" + options_.socket};
 }
 
 void Cluster::start() const {
@@ -97,7 +97,8 @@ std::vector<pid_t> Cluster::pids(const std::string& role) const {
 std::vector<pid_t> Cluster::daemons() const { return Census(*this).daemons(); }
 
 void Cluster::give(const std::string& run, uint64_t bytes) const {
-  output_of(command("set") + Command{run, fmt::format("--reserve={}", bytes), fmt::format("--limit={}", bytes)});
+  output_of(command("set") +
+            Command{run, fmt::format("--reserve={}", bytes), fmt::format("--limit={}", bytes)});
 }
 
 Command Cluster::run(const std::string& name, uint64_t reserve_bytes, uint64_t limit_bytes,

@@ -30,4 +30,10 @@ Instant await_two_copies(Jobs& jobs) {
   return clock_now();
 }
 
+Instant restart_host(Jobs& jobs, pid_t daemon, int signal) {
+  kill_together({daemon}, signal);
+  jobs.cluster().start();
+  return await_two_copies(jobs);
+}
+
 }  // namespace farfence::bench

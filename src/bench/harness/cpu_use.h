@@ -35,7 +35,9 @@ class CpuUse {
 class StolenTime {
  public:
   // The mean so far.
-  [[nodiscard]] double cores() const { return to_seconds(total() - before_) / to_seconds(clock_now() - start_); }
+  [[nodiscard]] double cores() const {
+    return to_seconds(total() - before_) / to_seconds(clock_now() - start_);
+  }
 
  private:
   static Duration total();

@@ -14,7 +14,7 @@ struct JobSpec {
   uint64_t reserve_bytes = 0;
   Session session = Session::inherited;
   uint64_t limit_bytes = 0;
-  unsigned host = 0;  // Counted from the cluster's chosen one.
+  unsigned host = 0;    // Counted from the cluster's chosen one.
   bool native = false;  // Outside farfence, with all its memory local.
 };
 
@@ -40,10 +40,10 @@ class Job {
   void ask_to_stop() const { process_.terminate(); }
   // Throws unless the workload ends well.
   void await_end();
-
- private:
+  // Throws if it has ended badly.
   bool has_ended();
 
+ private:
   JobSpec spec_;
   Fd meter_file_;
   Mapping meter_;

@@ -2,12 +2,19 @@
 
 namespace farfence::bench {
 
-Command command_to_run(const std::string& source, const std::filesystem::path& folder, uint64_t java_heap_bytes) {
-  const std::filesystem::path path = this_program().parent_path().parent_path() / "share/farfence/bench" / source;
+Command command_to_run(const std::string& source, const std::filesystem::path& folder,
+                       uint64_t java_heap_bytes) {
+  const std::filesystem::path path =
+      this_program().parent_path().parent_path() / "share/farfence/bench" / source;
   if (path.extension() == ".java") {
     output_of({"javac", "-d", folder, path});
-    // So a collection that is asked for is like those that G1 starts by itself, and is no pause of everything.
-    return {"java", "-Xmx" + std::to_string(java_heap_bytes), "-XX:+ExplicitGCInvokesConcurrent", "-cp", folder,
+    // So a collection that is asked for is like those that G1 starts by itself, and is no pause of
+    // everything.
+    return {"java",
+            "-Xmx" + std::to_string(java_heap_bytes),
+            "-XX:+ExplicitGCInvokesConcurrent",
+            "-cp",
+            folder,
             path.stem()};
   }
   if (path.extension() == ".go") {

@@ -7,6 +7,7 @@ namespace farfence::bench {
 
 // Gives the command that runs a source file, with the runtime that is on the PATH. Java and Go are first
 // compiled into `folder`. A JVM gets a heap of at most `java_heap_bytes`.
-Command command_to_run(const std::string& source, const std::filesystem::path& folder, uint64_t java_heap_bytes);
+Command command_to_run(const std::string& source, const std::filesystem::path& folder,
+                       uint64_t java_heap_bytes);
 
 }  // namespace farfence::bench

@@ -134,6 +134,14 @@ uint64_t resident_bytes_of(pid_t pid) {
   return (resident - shared) * kPageBytes;
 }
 
+uint64_t status_bytes_of(pid_t pid, const std::string& field) {
+  std::ifstream status(fmt::format("/proc/{}/status", pid));
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with(field + ':')) return std::stoull(line.substr(field.size() + 1)) * 1024;
+  }
+  give_up("process {} has no {}", pid, field);
+}
+
 std::filesystem::path new_temporary_folder() {
   std::string path = std::filesystem::temp_directory_path() / "farfence-bench-XXXXXX";
   if (mkdtemp(path.data()) == nullptr) give_up("{}", fail_errno("cannot make {}", path).value());

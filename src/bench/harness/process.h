@@ -62,6 +62,8 @@ std::vector<pid_t> children_of(pid_t pid);
 
 // Anonymous memory, as the kernel counts it.
 uint64_t resident_bytes_of(pid_t pid);
+// A size in /proc/PID/status, such as VmHWM.
+uint64_t status_bytes_of(pid_t pid, const std::string& field);
 
 std::filesystem::path new_temporary_folder();
 

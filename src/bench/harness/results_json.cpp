@@ -8,7 +8,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr std::array<std::string_view, 7> kUnitNames = {"seconds", "per_second", "gib_per_second", "cores",
-                                                        "count", "share", "bytes"};
+                                                        "count",   "share",      "bytes"};
 
 Json or_null(std::optional<double> value) { return value ? Json(*value) : Json(); }
 
@@ -19,7 +19,7 @@ Json job_json(const JobResult& job) {
                {"below_reservation_seconds", to_seconds(job.below_reservation)},
                {"own_cores", job.own_cores},
                {"fetched_gib_per_second", or_null(job.fetched_gib_per_second)},
-{"written_gib_per_second", or_null(job.written_gib_per_second)}};
+               {"written_gib_per_second", or_null(job.written_gib_per_second)}};
   json.update(Json(job.report));
   return json;
 }
@@ -30,7 +30,7 @@ Json trial_json(const Trial& trial) {
                {"donor_cores", or_null(trial.donor_cores)},
                {"added_cores", or_null(trial.added_cores)},
                {"host_threads", trial.host_threads},
-{"stolen_cores", trial.stolen_cores},
+               {"stolen_cores", trial.stolen_cores},
                {"scan_gib_per_second", or_null(trial.scan_gib_per_second())}};
   if (trial.repair) json["repair_seconds"] = to_seconds(*trial.repair);
   for (const JobResult& job : trial.jobs) json["workloads"].push_back(job_json(job));

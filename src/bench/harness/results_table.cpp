@@ -36,7 +36,7 @@ std::string quantity(double value, Unit unit) {
     case Unit::seconds:
       return format_duration(Duration(std::llround(value * 1e9)));
     case Unit::per_second:
-      return fmt::format("{:.{}f}k/s", value / 1000, value < 10'000 ? 2 : 1);
+      return value < 1000 ? fmt::format("{:.0f}/s", value) : fmt::format("{:.1f}k/s", value / 1000);
     case Unit::gib_per_second:
       return fmt::format("{:.2f} GiB/s", value);
     case Unit::count:

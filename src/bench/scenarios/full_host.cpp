@@ -103,9 +103,7 @@ Trial measure(const std::string& phase, Jobs& jobs, const Setup& setup, const Fu
   const Instant start = clock_now();
   std::optional<Duration> repair;
   if (phase == "restarted") {
-    kill_together({victim});
-    cluster.start();
-    repair = await_two_copies(jobs) - start;
+    repair = restart_host(jobs, victim, SIGKILL) - start;
   } else if (killing) {
     must(kill(victim, SIGKILL), "kill a donor");
     if (host.until_repaired) {

@@ -65,7 +65,8 @@ std::vector<Figure> figures_of(const FullHost& host, const Floors& floors, const
     add(*full, "access p99", &Report::access_p99, "alone", alone->subject().access_p99, 1.15);
     add(*full, "query p99", &Report::query_p99, "alone", alone->subject().query_p99, 2);
   }
-  if (native != nullptr) add(*full, "query p99", &Report::query_p99, "native", native->subject().query_p99, 2);
+  if (native != nullptr)
+    add(*full, "query p99", &Report::query_p99, "native", native->subject().query_p99, 2);
   figures.push_back(cores_figure(*full, 5.5));
   figures.push_back({.row = full->name,
                      .measure = "neighbours' fetches",
@@ -81,8 +82,8 @@ std::vector<Figure> figures_of(const FullHost& host, const Floors& floors, const
           native->subject().query_p99, 2);
     }
     figures.push_back({killed->name, "longest write, any process", Unit::seconds,
-                       to_seconds(killed->longest(&Report::longest_write)), "goal", to_seconds(20ms), at_most(1),
-                       killed->cores()});
+                       to_seconds(killed->longest(&Report::longest_write)), "goal", to_seconds(20ms),
+                       at_most(1), killed->cores()});
   }
   return figures;
 }
@@ -101,9 +102,9 @@ std::string work_of(const JobResult& neighbours) {
 
 std::string summary_of(const Trial& trial) {
   const Report& services = trial.subject();
-  const std::string queries =
-      fmt::format("query {} worst {} longest {} stolen {:.2f}", micros(services.query_p99),
-                  micros(services.worst_second_query_p99), micros(services.longest_query), trial.stolen_cores);
+  const std::string queries = fmt::format("query {} worst {} longest {} stolen {:.2f}",
+                                          micros(services.query_p99), micros(services.worst_second_query_p99),
+                                          micros(services.longest_query), trial.stolen_cores);
   if (trial.name == "native") return fmt::format("native: {}\n", queries);
   std::string line = fmt::format(
       "{}: hit {:.1f} access {} worst {} miss {}/{}/{} write {}/{} {} cores {:.1f}+{:.1f} svc {:.1f} "

@@ -28,8 +28,8 @@ class StorePhases {
       if (options_.wants("killed")) as_donor_dies(alone);
     }
     results_.summary = fmt::format("{}: {:.0f}% of {} is local; {:.2f} cores stolen\n{}", options_.server,
-                                   options_.local_share * 100, format_size(twins_.whole_bytes()), stolen.cores(),
-                                   figures_summary(results_.figures));
+                                   options_.local_share * 100, format_size(twins_.whole_bytes()),
+                                   stolen.cores(), figures_summary(results_.figures));
     return results_;
   }
 
@@ -46,8 +46,9 @@ class StorePhases {
     const auto [native, far] = twins_.in_turn(0);
     const bool memcached = options_.is_memcached();
     const double goal = options_.mix ? (memcached ? 0.8 : 0.6) : (memcached ? 0.5 : 0.4);
-    add({"most", "queries", Unit::per_second, far.answered.per_second(), "native", native.answered.per_second(),
-         options_.is_service() ? std::nullopt : std::optional(at_least(goal)), far.cores});
+    add({"most", "queries", Unit::per_second, far.answered.per_second(), "native",
+         native.answered.per_second(), options_.is_service() ? std::nullopt : std::optional(at_least(goal)),
+         far.cores});
     add_paging("most", far);
     add_collection("most", native, far);
   }
@@ -64,7 +65,8 @@ class StorePhases {
   void add_paging(const char* phase, const Turns& far) {
     const Paging& paging = far.paging;
     if (far.answered.objects > 0)
-      add({phase, "hit rate", Unit::share, 1 - (paging.misses / static_cast<double>(far.answered.objects))});
+      add({phase, "hit rate", Unit::share,
+           std::max(1 - (paging.misses / static_cast<double>(far.answered.objects)), 0.0)});
     for (const auto& [measure, count] : {std::pair("misses a query", paging.misses),
                                          {"faults a query", paging.faults},
                                          {"pages_read a query", paging.pages_read},
@@ -74,7 +76,7 @@ class StorePhases {
   }
 
   void add_collection(const char* phase, const Turns& native, const Turns& far) {
-    if (!options_.collect) return;
+    if (!options_.collect || options_.server == "c++") return;
     add({phase, "a collection", Unit::seconds, to_seconds(far.collecting / options_.rounds), "native",
          to_seconds(native.collecting / options_.rounds)});
   }
@@ -119,7 +121,8 @@ class StorePhases {
     const Twins::Twin& twin = twins_.native();
     const Turns native{twin.clients->query(options_.rate, [&] { twin.server->save(kLongestNativeSave); })};
     show_progress("snapshot in far memory");
-    const double headroom = options_.headroom_share * static_cast<double>(resident_bytes_of(twin.server->pid()));
+    const double headroom =
+        options_.headroom_share * static_cast<double>(resident_bytes_of(twin.server->pid()));
     output_of(twins_.cluster().command("set") +
               Command{kFarTwinsRun, fmt::format("--headroom={:.0f}K", headroom / 1024)});
     bool saved = false;
@@ -127,8 +130,9 @@ class StorePhases {
         options_.rate, [&] { saved = twins_.far().server->save(options_.save_patience); })};
     add({"snapshot", "query p99", Unit::seconds, far.p99(), "alone", alone, at_most(3)});
     add({"snapshot", "native query p99", Unit::seconds, native.p99()});
-    add({"snapshot", saved ? "time" : "time, left unfinished", Unit::seconds, to_seconds(far.answered.duration),
-         "native", to_seconds(native.answered.duration), saved ? std::optional(at_most(3)) : std::nullopt});
+    add({"snapshot", saved ? "time" : "time, left unfinished", Unit::seconds,
+         to_seconds(far.answered.duration), "native", to_seconds(native.answered.duration),
+         saved ? std::optional(at_most(3)) : std::nullopt});
   }
 
   void as_donor_dies(double alone) {
@@ -151,6 +155,8 @@ class StorePhases {
 
 bool GraphStore::is_service() const { return std::ranges::count(kLanguages, server) > 0; }
 
-Results run_graph_store(const Setup& setup, const GraphStore& options) { return StorePhases(setup, options).run(); }
+Results run_graph_store(const Setup& setup, const GraphStore& options) {
+  return StorePhases(setup, options).run();
+}
 
 }  // namespace farfence::bench

@@ -7,18 +7,19 @@
 
 namespace farfence::bench {
 
-inline constexpr std::array<const char*, 5> kGraphStorePhases = {"paced", "most", "scans", "snapshot", "killed"};
+inline constexpr std::array<const char*, 5> kGraphStorePhases = {"paced", "most", "scans", "snapshot",
+                                                                 "killed"};
 
 struct GraphStore {
   std::string server;  // memcached, a program that speaks as Redis does, or a graph service's language.
   uint64_t bytes = 1536 * kMiB;
   bool mix = false;           // Values that are read and replaced, in place of the graph.
-  Traffic traffic;  // To those values.
+  Traffic traffic;            // To those values.
   double local_share = 0.25;  // Of the twin's resident memory.
   double headroom_share = 1;  // Likewise, for a snapshot.
   double rate = 3000;
   unsigned rounds = 3;
-  bool collect = false;  // Each turn begins with a whole collection, and lasts at least as long.
+  bool collect = false;  // Each turn begins with a whole collection, and is longer by that.
   Duration save_patience = 60s;
   std::string
       scanner;  // A shell command, in place of the built-in scans. Its first output says that it scans.

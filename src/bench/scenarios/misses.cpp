@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/scheduling.h"
 #include "base/units.h"
 #include "bench/harness/pace.h"
 #include "bench/must.h"
@@ -40,10 +41,12 @@ double goal_for(const WorkloadOptions& workload) {
 std::string misses_summary(const Trial& trial) {
   const Report& report = trial.subject();
   return fmt::format(
-      "{}: {:.0f}k misses/s hit {:.0f} miss {}/{} cores {:.1f}+{:.1f} own {:.1f} donor {:.1f} written {:.2f} GiB/s stolen {:.2f}\n", trial.name,
-      report.per_second(report.misses) / 1000, report.hit_rate() * 100, micros(report.miss_p50),
+      "{}: {:.0f}k misses/s hit {:.0f} miss {}/{} cores {:.1f}+{:.1f} own {:.1f} donor {:.1f} written {:.2f} "
+      "GiB/s stolen {:.2f}\n",
+      trial.name, report.per_second(report.misses) / 1000, report.hit_rate() * 100, micros(report.miss_p50),
       micros(report.miss_p99), trial.host_cores.value_or(0), trial.added_cores.value_or(0),
-      trial.jobs.front().own_cores, trial.donor_cores.value_or(0), trial.jobs.front().written_gib_per_second.value_or(0), trial.stolen_cores);
+      trial.jobs.front().own_cores, trial.donor_cores.value_or(0),
+      trial.jobs.front().written_gib_per_second.value_or(0), trial.stolen_cores);
 }
 
 }  // namespace
@@ -104,6 +107,33 @@ Results run_stalls(Setup setup, uint64_t bytes) {
         {.row = call, .measure = "the call", .value = found.at("call"), .cores = cores});
   }
   results.summary = figures_summary(results.figures);
+  return results;
+}
+
+Results run_leaving(Setup setup, uint64_t bytes) {
+  const uint64_t reserve_bytes = bytes / 4 * 3;
+  make_room_for(setup.cluster, reserve_bytes);
+  setup.cluster.fit_donors(bytes + kProgramBytes);
+  const DividedCluster cluster(setup.cluster);
+  JobSpec spinner = native_twin(scans(1, kMiB).front());
+  spinner.session = Session::own;
+  Jobs spinners(cluster, setup.seed);
+  spinners.start(std::vector(usable_cores(), spinner));
+  const StolenTime stolen;
+  const auto waits = nlohmann::ordered_json::parse(awaited_output_of(
+      cluster.run("writer", reserve_bytes) +
+      Command{this_program(), "workload", "leaving", fmt::format("--size={}", bytes),
+              fmt::format("--seed={}", setup.seed), fmt::format("--duration={}ns", setup.duration.count())}));
+  spinners.stop();
+
+  Results results{.seed = setup.seed};
+  for (const auto& [kind, found] : waits.items()) {
+    results.figures.push_back(
+        {kind, "longest wait", Unit::seconds, found.at("longest"), "goal", to_seconds(1ms), at_most(1)});
+    results.figures.push_back({kind, "over 1 ms", Unit::per_second,
+                               found.at("over 1 ms").get<double>() / to_seconds(setup.duration)});
+  }
+  results.summary = fmt::format("{}{:.2f} cores stolen\n", figures_summary(results.figures), stolen.cores());
   return results;
 }
 

@@ -18,4 +18,7 @@ Results run_misses(const Setup& setup, const Misses& misses);
 // A thread's longest access while another forks, or unmaps `bytes`.
 Results run_stalls(Setup setup, uint64_t bytes);
 
+// A service's longest waits for pages that are leaving, while other programs keep every core busy.
+Results run_leaving(Setup setup, uint64_t bytes);
+
 }  // namespace farfence::bench

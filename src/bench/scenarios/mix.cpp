@@ -19,13 +19,15 @@ std::string verdict_on_demo(const std::vector<Trial>& trials) {
   std::string text = "Query p99";
   double stolen = 0;
   for (const Trial& trial : trials) {
-    text += fmt::format("{} {} {}", &trial == &trials.front() ? ":" : ";", format_duration(trial.subject().query_p99),
-                        trial.name);
+    text += fmt::format("{} {} {}", &trial == &trials.front() ? ":" : ";",
+                        format_duration(trial.subject().query_p99), trial.name);
     stolen = std::max(stolen, trial.stolen_cores);
   }
   text += fmt::format(".\nThe hypervisor stole up to {:.2f} cores.\n", stolen);
   if (trials.front().subject().query_p99 > kBusyNativeP99 || stolen > kBusyStolenCores)
-    text += "This machine is busy, which lengthens every tail. Misses suffer more from that than native queries.\n";
+    text +=
+        "This machine is busy, which lengthens every tail. Misses suffer more from that than native "
+        "queries.\n";
   return text;
 }
 
@@ -78,10 +80,11 @@ Trial run_trial(const Setup& setup, const std::string& name, const JobSpec& subj
 Results run_demo(const Setup& setup, const JobSpec& service) {
   Setup unfenced = setup;
   unfenced.cluster.fence = false;
-  Results results{.seed = setup.seed,
-                  .trials = {run_trial(setup, "native", native_twin(service)), run_trial(setup, "alone", service),
-                             run_trial(unfenced, "scans, fence off", service, scans(2)),
-                             run_trial(setup, "scans, fence on", service, scans(2))}};
+  Results results{
+      .seed = setup.seed,
+      .trials = {run_trial(setup, "native", native_twin(service)), run_trial(setup, "alone", service),
+                 run_trial(unfenced, "scans, fence off", service, scans(2)),
+                 run_trial(setup, "scans, fence on", service, scans(2))}};
   results.summary = verdict_on_demo(results.trials);
   return results;
 }

@@ -16,8 +16,8 @@ constexpr std::array kLocalShares = {1.2, 0.9, 0.8, 0.7, 0.6, 0.5, 0.35, 0.25};
 
 // Lowers the program's share until it is clearly too slow. What it saves is that of the last share in the
 // unbroken series that were quick enough.
-Results find_saving(const Setup& setup, const Cluster& cluster, const std::string& program, uint64_t whole_bytes,
-                    const std::function<double(double share)>& slowdown_with) {
+Results find_saving(const Setup& setup, const Cluster& cluster, const std::string& program,
+                    uint64_t whole_bytes, const std::function<double(double share)>& slowdown_with) {
   Jobs scans(cluster, setup.seed);
   start_scans_beside_twins(scans);
   const StolenTime stolen;
@@ -36,8 +36,8 @@ Results find_saving(const Setup& setup, const Cluster& cluster, const std::strin
   }
   scans.stop();
   results.figures.push_back({"saved", "at a slowdown of 5%", Unit::share, saved, "goal", 0.5, at_least(1)});
-  results.summary = fmt::format("{} saves {:.0f}% of {}; slowdown by local share{}; {:.2f} cores stolen\n", program,
-                                saved * 100, format_size(whole_bytes), curve, stolen.cores());
+  results.summary = fmt::format("{} saves {:.0f}% of {}; slowdown by local share{}; {:.2f} cores stolen\n",
+                                program, saved * 100, format_size(whole_bytes), curve, stolen.cores());
   return results;
 }
 
@@ -58,9 +58,13 @@ Results saving_of_joins(const Setup& setup, const GraphStore& options) {
     job.rest(false);
     const Recording recording(job.meter(), clock_now());
     twin.run_for(setup.duration);
-    const Report report = recording.report(clock_now());
+    await("a join", [&] {
+      twin.check();
+      return recording.report(clock_now()).queries > 0;
+    });
     job.rest(true);
     twin.await_rest();
+    const Report report = recording.report(clock_now());
     return report.per_second(report.queries);
   };
   Jobs native(cluster, setup.seed);
@@ -88,7 +92,8 @@ Results saving_of_joins(const Setup& setup, const GraphStore& options) {
 }  // namespace
 
 Results run_saving(const Setup& setup, GraphStore options) {
-  if (options.server.ends_with("duckdb") || options.server.ends_with("sqlite3")) return saving_of_joins(setup, options);
+  if (options.server.ends_with("duckdb") || options.server.ends_with("sqlite3"))
+    return saving_of_joins(setup, options);
   options.phases = {"scans"};
   options.local_share = 0.5;  // While it is loaded.
   Twins twins(setup, options);

@@ -11,7 +11,7 @@ namespace {
 
 constexpr uint64_t kScannerBytes = 3 * kGiB;
 constexpr unsigned kGraphThreads = 4;
-constexpr Duration kRest = 1500ms;
+constexpr Duration kServerRest = 1500ms;
 constexpr double kRestingCores = 0.01;
 
 VertexId vertices_of(const GraphStore& options) {
@@ -23,14 +23,16 @@ VertexId vertices_of(const GraphStore& options) {
 Twins::Twins(const Setup& setup, const GraphStore& options)
     : setup_(setup),
       options_(options),
-      graph_(vertices_of(options), setup.seed),
+      graph_(vertices_of(options),
+             options.is_service() ? Adjacency::Edges::shuffled : Adjacency::Edges::sorted, setup.seed),
       native_(start("natively", {}, {})),
       whole_bytes_(weigh_native()),
       cluster_(cluster_options()) {
   // Loading misses at random, so a graph is given room for everything. The mix is timed without.
   const uint64_t local_bytes = bytes_of(options.local_share);
   const Census before(cluster_);
-  far_ = start("into far memory", cluster_.run(kFarTwinsRun, local_bytes, options.mix ? local_bytes : ample_bytes()),
+  far_ = start("into far memory",
+               cluster_.run(kFarTwinsRun, local_bytes, options.mix ? local_bytes : ample_bytes()),
                cluster_.daemons());
   loading_ = Census(cluster_).since(before, {kFarTwinsRun});
   cluster_.give(kFarTwinsRun, ample_bytes());
@@ -47,8 +49,8 @@ Twins::Twin Twins::start(const char* where, const Command& prefix, const std::ve
     twin.server = std::move(service);
   } else {
     auto store = (options_.is_memcached() ? start_memcached : start_redis)(
-        {prefix + Command{options_.server}, options_.bytes, options_.mix ? Values::kServerThreads : kGraphThreads,
-         options_.mix ? nullptr : &graph_});
+        {prefix + Command{options_.server}, options_.bytes,
+         options_.mix ? Values::kServerThreads : kGraphThreads, options_.mix ? nullptr : &graph_});
     if (options_.mix) {
       const FarCpuUse use(daemons, {store->pid()});
       const Instant began = clock_now();
@@ -90,7 +92,8 @@ ClusterOptions Twins::cluster_options() const {
   const uint64_t held = options_.is_service() ? std::max(whole_bytes_, options_.bytes) : options_.bytes;
   const uint64_t server = held + (held / 2) + (256 * kMiB);
   const uint64_t beside = options_.scanner.empty() ? far_bytes_of(scans(2)) : kScannerBytes;
-  cluster.fit_donors(server + std::max(options_.wants("snapshot") ? server : 0, options_.wants("scans") ? beside : 0));
+  cluster.fit_donors(server +
+                     std::max(options_.wants("snapshot") ? server : 0, options_.wants("scans") ? beside : 0));
   return cluster;
 }
 
@@ -99,7 +102,7 @@ void Twins::await_rest() const {
   show_progress("waiting for the servers to rest");
   await("the servers to come to rest", [&] {
     const CpuUse use({native_.server->pid(), far_.server->pid()});
-    pause_for(kRest);
+    pause_for(kServerRest);
     return use.cores().value_or(0) < kRestingCores;
   });
 }
@@ -110,7 +113,8 @@ void Twins::keep_local(double share) {
   cluster_.give(kFarTwinsRun, bytes);
   // A walk misses several times, and a store's query about once.
   const uint64_t frames = bytes / kPageBytes;
-  for (const Twin* twin : {&native_, &far_}) twin->clients->warm_up(options_.is_service() ? frames / 2 : frames * 2);
+  for (const Twin* twin : {&native_, &far_})
+    twin->clients->warm_up(options_.is_service() ? frames / 2 : frames * 2);
 }
 
 void Twins::take_turns(const Twin& twin, double rate, unsigned count, Turns& sum,
@@ -121,7 +125,7 @@ void Twins::take_turns(const Twin& twin, double rate, unsigned count, Turns& sum
       const Instant began = clock_now();
       if (options_.collect) twin.server->collect();
       sum.collecting += clock_now() - began;
-      pause_for(began + setup_.duration - clock_now());
+      pause_for(setup_.duration);
     }
   };
   if (&twin != &far_) {

@@ -57,8 +57,9 @@ class Twins {
   [[nodiscard]] uint64_t ample_bytes() const;
   [[nodiscard]] ClusterOptions cluster_options() const;
   void await_rest() const;
-  void take_turns(const Twin& twin, double rate, unsigned count, Turns& sum,
-                  const std::function<void()>& begin = [] {}) const;
+  void take_turns(
+      const Twin& twin, double rate, unsigned count, Turns& sum,
+      const std::function<void()>& begin = [] {}) const;
 
   const Setup& setup_;
   const GraphStore& options_;

@@ -34,7 +34,8 @@ class LinkedGraph {
 
   std::string answer(const std::vector<std::string>& words) {
     const std::string& verb = words.at(0);
-    if (verb == "walk") return walk(find(words[1]), std::stoul(words[2]), std::stoul(words[3]), std::stoul(words[4]));
+    if (verb == "walk")
+      return walk(find(words[1]), std::stoul(words[2]), std::stoul(words[3]), std::stoul(words[4]));
     if (verb == "collect") return fmt::format("{}\n", vertices_.size());
     if (verb == "add") {
       vertices_[std::stoul(words[1])] = std::make_unique<Node>(Node{words[2]});
@@ -53,7 +54,8 @@ class LinkedGraph {
     for (size_t i = from; i < from + fan; ++i) {
       const Node& neighbour = *start.edges[i];
       found += ' ' + neighbour.name;
-      for (size_t j = 0; j < std::min(next, neighbour.edges.size()); ++j) found += ' ' + neighbour.edges[j]->name;
+      for (size_t j = 0; j < std::min(next, neighbour.edges.size()); ++j)
+        found += ' ' + neighbour.edges[j]->name;
     }
     return found + '\n';
   }

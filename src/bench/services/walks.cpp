@@ -112,7 +112,9 @@ uint64_t WalkedService::walk(unsigned client, const Connection& connection, Dice
   return objects;
 }
 
-std::string WalkedService::name_of(VertexId vertex) const { return letters(Dice(stamp(seed_, vertex, 0)), 16, 32); }
+std::string WalkedService::name_of(VertexId vertex) const {
+  return letters(Dice(stamp(seed_, vertex, 0)), 16, 32);
+}
 
 std::string WalkedService::post_of(VertexId vertex) const {
   return letters(Dice(stamp(seed_, vertex, versions_[vertex])), 40, 400);

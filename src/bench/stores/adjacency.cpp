@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <random>
 #include <thread>
 
 #include "base/scheduling.h"
@@ -20,7 +21,7 @@ constexpr double kDegreeExponent = 1.5;
 
 }  // namespace
 
-Adjacency::Adjacency(VertexId vertices, uint64_t seed) : lists_(vertices) {
+Adjacency::Adjacency(VertexId vertices, Edges order, uint64_t seed) : lists_(vertices) {
   const auto make_part = [&](uint64_t part, uint64_t parts) {
     for (VertexId vertex = vertices * part / parts; vertex < vertices * (part + 1) / parts; ++vertex) {
       Dice dice(seed, vertex);
@@ -30,6 +31,7 @@ Adjacency::Adjacency(VertexId vertices, uint64_t seed) : lists_(vertices) {
       std::ranges::generate(list, [&] { return draw(dice); });
       std::ranges::sort(list);
       list.erase(std::ranges::unique(list).begin(), list.end());
+      if (order == Edges::shuffled) std::ranges::shuffle(list, std::minstd_rand(dice.next()));
     }
   };
   std::vector<std::jthread> threads(usable_cores());

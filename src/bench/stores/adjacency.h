@@ -13,10 +13,12 @@ using VertexId = uint32_t;
 
 class Adjacency {
  public:
-  Adjacency(VertexId vertices, uint64_t seed);
+  enum class Edges : bool { sorted, shuffled };
+
+  Adjacency(VertexId vertices, Edges order, uint64_t seed);
 
   [[nodiscard]] VertexId size() const { return lists_.size(); }
-  // Sorted, and never empty.
+  // Never empty.
   [[nodiscard]] std::span<const VertexId> neighbours(VertexId vertex) const { return lists_[vertex]; }
   // By a power law. Edges point at vertices by the same law.
   VertexId draw(Dice& dice) const;

@@ -48,7 +48,8 @@ Connection::Connection(const std::filesystem::path& socket) : socket_(new_socket
 
 void Connection::send(std::string_view bytes) const {
   while (!bytes.empty()) {
-    bytes.remove_prefix(must(::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL), "write to a socket"));
+    bytes.remove_prefix(
+        must(::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL), "write to a socket"));
   }
 }
 
@@ -78,7 +79,8 @@ bool Connection::attempt(const Exchange& exchange) const {
 
 void Connection::carry_out(const Exchange& exchange) const {
   if (!attempt(exchange)) {
-    give_up("the server gave a WRONG ANSWER to `{}`", exchange.request.substr(0, exchange.request.find_first_of("\r\n")));
+    give_up("the server gave a WRONG ANSWER to `{}`",
+            exchange.request.substr(0, exchange.request.find_first_of("\r\n")));
   }
 }
 

@@ -15,6 +15,7 @@
 #include "bench/workloads/join.h"
 #include "bench/workloads/random_reader.h"
 #include "bench/workloads/scan.h"
+#include "bench/workloads/sparse_pages.h"
 
 namespace farfence::bench {
 namespace {
@@ -43,11 +44,12 @@ class Driver {
     catch_interrupts();
     mallopt(M_ARENA_MAX, 1);  // Or each thread would commit an extent as it ends.
     meter_.thread_count = options_.threads;
+    std::optional<SparsePages> sparse;
+    if (options_.sparse_bytes > 0) sparse.emplace(options_.sparse_bytes, options_.seed);
     Report report = measure(duration);
-    if (options_.reread) {
-      Worker worker(meter_, 0, options_.seed);
-      workload_.reread(worker);
-    }
+    Worker checker(meter_, 0, options_.seed);
+    if (options_.reread) workload_.reread(checker);
+    if (sparse) sparse->reread(checker);
     report.wrong_reads = meter_.wrong_reads;
     return report;
   }

@@ -1,6 +1,6 @@
 #include "bench/workloads/join.h"
 
-#include "bench/must.h"
+#include <fmt/format.h>
 
 namespace farfence::bench {
 namespace {
@@ -23,21 +23,17 @@ SELECT 'ready';
 
 }  // namespace
 
-Join::Join(const WorkloadOptions& options) : Join(options, socket_pair()) {
+Join::Join(const WorkloadOptions& options)
+    : slice_orders_(options.bytes / kOrderBytes / kSlices),
+      customers_(slice_orders_),
+      multiplier_((1 << 28) + Dice(options.seed).below(1 << 28)),
+      engine_({options.engine, "-batch", "-bail", "-list", "-noheader"}) {
   for (uint64_t slice = 0; slice < kSlices; ++slice) sums_[slice] = sum_of(slice);
-  connection_.carry_out(
+  engine_.connection().carry_out(
       {fmt::format(kTables, fmt::arg("customers", customers_), fmt::arg("orders", kSlices * slice_orders_),
                    fmt::arg("multiplier", multiplier_), fmt::arg("modulus", kModulus)),
        "ready\n"});
 }
-
-Join::Join(const WorkloadOptions& options, std::pair<Fd, Fd> ends)
-    : slice_orders_(options.bytes / kOrderBytes / kSlices),
-      customers_(slice_orders_),
-      multiplier_((1 << 28) + Dice(options.seed).below(1 << 28)),
-      engine_({"sh", "-c", R"(exec "$0" -batch -bail -list -noheader >&0)", options.engine}, ends.first.get(),
-              STDIN_FILENO),
-      connection_(std::move(ends.second)) {}
 
 uint64_t Join::sum_of(uint64_t slice) const {
   uint64_t sum = 0;
@@ -50,7 +46,7 @@ uint64_t Join::sum_of(uint64_t slice) const {
 }
 
 bool Join::joins_right(uint64_t slice) const {
-  return connection_.attempt(
+  return engine_.connection().attempt(
       {fmt::format("SELECT sum(amount * weight) FROM orders JOIN customers USING (customer) "
                    "WHERE id >= {} AND id < {};\n",
                    slice * slice_orders_, (slice + 1) * slice_orders_),

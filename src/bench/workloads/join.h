@@ -2,8 +2,7 @@
 // and each query joins a slice of the orders with the customers. A few customers have many orders.
 #pragma once
 
-#include "bench/harness/process.h"
-#include "bench/stores/connection.h"
+#include "bench/harness/dialogue.h"
 #include "bench/workloads/options.h"
 #include "bench/workloads/workload.h"
 
@@ -11,6 +10,8 @@ namespace farfence::bench {
 
 class Join final : public Workload {
  public:
+  static constexpr uint64_t kSlices = 16;
+
   explicit Join(const WorkloadOptions& options);
 
   // One join, which counts as one access.
@@ -18,9 +19,6 @@ class Join final : public Workload {
   void reread(Worker& worker) const override;
 
  private:
-  static constexpr uint64_t kSlices = 16;
-
-  Join(const WorkloadOptions& options, std::pair<Fd, Fd> ends);
   [[nodiscard]] uint64_t sum_of(uint64_t slice) const;
   [[nodiscard]] bool joins_right(uint64_t slice) const;
 
@@ -28,8 +26,7 @@ class Join final : public Workload {
   uint64_t customers_;
   uint64_t multiplier_;
   std::array<uint64_t, kSlices> sums_{};
-  Process engine_;
-  Connection connection_;
+  Dialogue engine_;
 };
 
 }  // namespace farfence::bench

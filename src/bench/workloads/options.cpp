@@ -23,7 +23,8 @@ WorkloadOptions WorkloadOptions::defaults(Kind kind) {
 
 uint64_t WorkloadOptions::most_bytes() const {
   if (kind == Kind::join) return (2 * bytes) + (256 * kMiB);
-  return kind == Kind::forker ? 3 * bytes : bytes;  // The last child's copies may not yet be free.
+  return kind == Kind::forker ? 3 * bytes
+                              : bytes + sparse_bytes;  // The last child's copies may not yet be free.
 }
 
 std::vector<std::string> WorkloadOptions::arguments() const {
@@ -41,6 +42,7 @@ std::vector<std::string> WorkloadOptions::arguments() const {
   if (batch != defaults(kind).batch) words.push_back(fmt::format("--batch={}", batch));
   if (threads != defaults(kind).threads) words.push_back(fmt::format("--threads={}", threads));
   if (starts != 1) words.push_back(fmt::format("--starts={}", starts));
+  if (sparse_bytes != 0) words.push_back(fmt::format("--sparse={}", sparse_bytes));
   if (zipf != 0) words.push_back(fmt::format("--zipf={}", zipf));
   if (kind == Kind::join) words.push_back("--engine=" + engine);
   if (hints) words.emplace_back("--hints");

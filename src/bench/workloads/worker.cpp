@@ -5,9 +5,7 @@
 #include <sys/resource.h>
 
 namespace farfence::bench {
-namespace {
 
-// Outside farfence the pager is the kernel's swap, whose misses are major faults.
 uint64_t process_misses() {
   farfence_statistics statistics{};
   if (farfence_get_statistics(&statistics) == FARFENCE_OK) return statistics.misses;
@@ -15,8 +13,6 @@ uint64_t process_misses() {
   getrusage(RUSAGE_SELF, &usage);
   return usage.ru_majflt;
 }
-
-}  // namespace
 
 // The streams from zero up belong to the data.
 Worker::Worker(Meter& meter, uint32_t index, uint64_t seed)

@@ -7,6 +7,9 @@ namespace farfence::bench {
 
 enum class Intent : bool { read, write };
 
+// So far. Outside farfence the pager is the kernel's swap, whose misses are major faults.
+uint64_t process_misses();
+
 // One thread of a workload: its random numbers, and the timing and checking of its accesses.
 class Worker {
  public:
