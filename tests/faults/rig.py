@@ -90,7 +90,7 @@ class Rig(Cluster):
         return flags(config="/dev/null", key_file=self.dir / "key", seeds=seeds)
 
     def socket(self, host=0):
-        return self.memory / f"host{host}.sock"
+        return self.memory / "sockets" / f"host{host}.sock"
 
     def prefix(self, host=0, **options):
         return [str(FARFENCE), "run", *flags(socket=self.socket(host), **self.run_options | options), "--"]

@@ -103,7 +103,7 @@ class ShapedFleet(Cluster):
             return execute(self.command("host0", command, *words), **how)
 
     def socket(self, host=0):
-        return self.memory / f"host{host}.sock"
+        return self.memory / "sockets" / f"host{host}.sock"
 
     def queues(self):
         """The shapers' counters, under names such as "to host0" and "from donor1"."""

@@ -28,7 +28,7 @@ def place():
 
 
 def refusal(place, role, *words, **how):
-    own = {"host": ["--socket", "socket", "--state-dir", "state", "--identity-dir", "identity"],
+    own = {"host": ["--socket", "sockets/host", "--state-dir", "state", "--identity-dir", "identity"],
            "donor": ["--store", "store", "--identity-dir", "donor-identity"]}[role]
     result = farfence(role, "--config", "/dev/null", "--key-file", "key", "--listen", "127.0.0.1:0",
                       "--seeds", "127.0.0.1:9", *own, *words, cwd=place, check=False, timeout=10, **how)

@@ -170,7 +170,7 @@ def test_by_default_every_socket_is_on_loopback(own_network, make_cluster, tmp_p
     memory = cluster.dir / "run"
     cluster.spawn([FARFENCE, "donor", *common,
                    *flags(size="64M", store=memory / "lone.store", identity_dir=cluster.dir / "lone-donor.identity")])
-    cluster.spawn([FARFENCE, "host", *common, *flags(cache="16M", socket=memory / "lone.sock",
+    cluster.spawn([FARFENCE, "host", *common, *flags(cache="16M", socket=memory / "sockets/lone.sock",
                                                      state_dir=memory / "lone.state", identity_dir=tmp_path)])
     cluster.spawn([FARFENCE, "metrics", *common])
     Recorder(tmp_path, cluster.socket(), "recorder", 1, spawn=cluster.spawn, limit=4 * MiB)
