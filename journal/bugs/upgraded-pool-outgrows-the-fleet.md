@@ -1,4 +1,4 @@
-# A pool of 0.6.0 that fits only by sharing cannot be repaired after an upgrade (open)
+# A pool of 0.6.0 that fits only by sharing cannot be repaired after an upgrade
 
 **Found by** a model, as a cost of [giving children their own room](../room-for-children.md).
 
@@ -7,6 +7,6 @@ A pool that just fitted was repaired, but left the two remaining donors 78% full
 
 **Cause.** Only a host of 0.6.0 repairs a shared block once for all relatives.
 
-**Not fixed.** That code caused several of the faults for which sharing was removed. End such a pool, or add room, before the upgrade. Going back to 0.6.0 restores the sharing of unchanged blocks.
+**Fix.** The daemon after 0.6.1 [refuses to take such processes over](../one-release-back.md), and its `--check-config` names them beforehand. Only 0.6.1 has the bug.
 
-**Test.** `test_a_pool_that_fits_only_by_sharing_is_repaired` in `tests/faults/upgrades/test_shared_blocks.py`, which needs `EARLIER_BUILD`. It passes if only the donors are upgraded, and is expected to fail once the host is.
+**Test.** `test_a_process_whose_pages_it_sealed_keeps_the_daemon_out_only_while_it_lives` in `tests/faults/upgrades/test_too_early.py`.

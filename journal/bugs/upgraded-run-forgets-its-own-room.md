@@ -6,6 +6,6 @@
 
 **Cause.** 0.6.0 set the run's own figure to zero before it recorded the run. Later daemons record it beside the configured one.
 
-**Not fixed.** The new daemon has no record of what was asked, and cannot tell such a run from one that asked for nothing. Give it the room again with `farfence set NAME --reserve-room`.
+**Not fixed.** The new daemon has no record of what was asked, and cannot tell such a run from one that asked for nothing. It refuses the processes that 0.6.0 paged, but a run can outlive those, as under a script that restarts its service. Give it the room again with `farfence set NAME --reserve-room`.
 
-**Test,** expected to fail: `test_a_run_falls_back_on_its_own_room_after_an_upgrade` in `tests/faults/upgrades/test_own_room.py`, which needs `EARLIER_BUILD`.
+**Test,** expected to fail: `test_a_run_falls_back_on_its_own_room_after_an_upgrade` in `tests/faults/upgrades/test_too_early.py`. It clears that figure in the run's record.

@@ -53,7 +53,7 @@ struct RunSpec {
   uint8_t outlasts_exec = 0;       // Nonzero: a process's next program bears the token too.
   Heap heap = Heap::far;           // Only the run's processes read it, and the next.
   Wait wait = Wait::by_class;
-  Features needs = 0;                   // A daemon or a library that lacks one could not keep these terms.
+  Features needs = kLeastFeatures;      // A daemon or a library that lacks one could not keep these terms.
   uint64_t paging_bits_per_second = 0;  // Each way. Zero is no cap.
   uint64_t copies = 0;                  // Of each page. Zero is the least.
   uint64_t headroom_bytes = 0;          // For pins, locks and children, beyond what every run has.

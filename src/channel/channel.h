@@ -91,7 +91,7 @@ enum class Call : uint32_t {
   fork_confirm,
   fork_try,      // As fork_begin, but it answers with no ticket rather than wait long for repair.
   lock,          // The answer's value is 1 if the process may have `locked_pages` locked.
-  fork_tidy,     // Does nothing. Only release 0.6.0 asks for it.
+  fork_tidy,     // Retired.
   no_addresses,  // The arena has no place for so many bytes. It is refused, so that it is told and counted.
   lacks_room,    // The answer's value is 1 if the first page's extent has none, and so holds only zeros.
   // As fork_begin, for a fork that holds writes and so cannot wait for repair. One clone of each extent will

@@ -1,10 +1,11 @@
-// How the channel, attaching and the host's records grow, so that any two releases from 0.6.0 on work
-// together. docs/upgrading.md, "How the formats grow", has the rules.
+// How the channel, attaching and the host's records grow, so that a release works with the one before
+// it. docs/upgrading.md, "How the formats grow", has the rules.
 #pragma once
 
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <string_view>
 
 #include "base/text.h"
 
@@ -14,10 +15,13 @@ namespace farfence::channel {
 template <size_t Bytes>
 using Spare = std::array<std::byte, Bytes>;
 
-// One bit for each thing that 0.6.0 cannot do. No bit is ever given a second meaning.
+// One bit for each thing that some release cannot do. No bit is ever given a second meaning.
 using Features = uint64_t;
-inline constexpr Features kSyntheticNonces = 1;          // See Sealing. Only daemons need it.
+inline constexpr Features kSyntheticNonces = 1;          // See PageSealer.
 inline constexpr Features kFeatures = kSyntheticNonces;  // Those of this release.
+// Those of the earliest release that this one works with. Its state and its runs all need them.
+inline constexpr Features kLeastFeatures = kSyntheticNonces;
+inline constexpr std::string_view kEarliestRelease = "0.6.1";
 
 using Release = FixedText<32>;  // For people. Only features decide anything.
 

@@ -50,22 +50,18 @@ TEST(AesGcm, GmacAgreesWithOpenSslHoweverTheInputIsSplit) {
   }
 }
 
-void expect_a_page_to_open_only_as_itself(Sealing sealing) {
+TEST(PageSealer, APageOpensOnlyAsItselfAtItsVersion) {
   const auto key = random_value<Key>();
   const auto plain = random_value<PageBytes>();
-  const PageSealer sealer(key, sealing);
+  const PageSealer sealer(key);
   const Page page = 7;
   wire::SealedPage sealed{};
   sealer.seal(page, 42, plain.data(), sealed);
   const Bytes number = std::as_bytes(std::span(&page, 1));
-  if (sealing == Sealing::counted_nonce) {
-    EXPECT_EQ(sealed.seal, openssl_tag(key, {42}, number, plain));
-  } else {
-    std::vector<std::byte> hashed(plain.size() + number.size());
-    std::ranges::copy(number, std::ranges::copy(plain, hashed.begin()).out);
-    const Tag hash = openssl_tag(derive_key(key, "page hash", {}), {42}, hashed, {});
-    EXPECT_EQ(sealed.seal, openssl_tag(derive_key(key, "tag veil", {}), nonce_from(hash), {}, {}));
-  }
+  std::vector<std::byte> hashed(plain.size() + number.size());
+  std::ranges::copy(number, std::ranges::copy(plain, hashed.begin()).out);
+  const Tag hash = openssl_tag(derive_key(key, "page hash", {}), {42}, hashed, {});
+  EXPECT_EQ(sealed.seal, openssl_tag(derive_key(key, "tag veil", {}), nonce_from(hash), {}, {}));
   EXPECT_EQ(sealed.checksum, page_checksum(sealed, 42));
   EXPECT_NE(sealed.checksum, page_checksum(sealed, 41));
 
@@ -74,7 +70,7 @@ void expect_a_page_to_open_only_as_itself(Sealing sealing) {
   EXPECT_EQ(opened, plain);
   EXPECT_FALSE(sealer.open(page, 41, sealed, opened.data()));
   EXPECT_FALSE(sealer.open(page + 1, 42, sealed, opened.data()));
-  EXPECT_FALSE(PageSealer(Key{}, sealing).open(page, 42, sealed, opened.data()));
+  EXPECT_FALSE(PageSealer(Key{}).open(page, 42, sealed, opened.data()));
 
   for (std::byte& byte :
        std::as_writable_bytes(std::span(&sealed, 1)).first(offsetof(wire::SealedPage, checksum))) {
@@ -85,24 +81,16 @@ void expect_a_page_to_open_only_as_itself(Sealing sealing) {
   }
 }
 
-TEST(PageSealer, APageOpensOnlyAsItselfAtItsVersion) {
-  expect_a_page_to_open_only_as_itself(Sealing::counted_nonce);
-  expect_a_page_to_open_only_as_itself(Sealing::synthetic_nonce);
-}
-
 TEST(PageSealer, AVersionThatACloneRepeatsShowsNothingOfThePages) {
-  const auto bytes_in_common = [](Sealing sealing) {
-    const PageSealer sealer(Key{1}, sealing);
-    wire::SealedPage first{};
-    wire::SealedPage second{};
-    sealer.seal(7, 42, PageBytes{std::byte{1}}.data(), first);
-    sealer.seal(7, 42, PageBytes{std::byte{2}}.data(), second);
-    size_t count = 0;
-    for (size_t at = 0; at < kPageBytes; ++at) count += first.ciphertext[at] == second.ciphertext[at] ? 1 : 0;
-    return count;
-  };
-  EXPECT_EQ(bytes_in_common(Sealing::counted_nonce), kPageBytes - 1);
-  EXPECT_LT(bytes_in_common(Sealing::synthetic_nonce), kPageBytes / 100);
+  const PageSealer sealer(Key{1});
+  wire::SealedPage first{};
+  wire::SealedPage second{};
+  sealer.seal(7, 42, PageBytes{std::byte{1}}.data(), first);
+  sealer.seal(7, 42, PageBytes{std::byte{2}}.data(), second);
+  size_t in_common = 0;
+  for (size_t at = 0; at < kPageBytes; ++at)
+    in_common += first.ciphertext[at] == second.ciphertext[at] ? 1 : 0;
+  EXPECT_LT(in_common, kPageBytes / 100);
 }
 
 PageBytes page_with_noise(size_t bytes) {

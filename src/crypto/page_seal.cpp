@@ -32,40 +32,16 @@ uint64_t page_checksum(const wire::SealedPage& page, wire::Version version) {
 
 class PageSealer::Cipher {
  public:
-  virtual ~Cipher() = default;
-  virtual Tag encrypt(AesGcm::Nonce count, Bytes page, Bytes plain, std::byte* cipher) const = 0;
-  [[nodiscard]] virtual bool decrypt(AesGcm::Nonce count, Bytes page, Bytes cipher, const Tag& seal,
-                                     std::byte* plain) const = 0;
-};
-
-class PageSealer::CountedNonce final : public Cipher {
- public:
-  explicit CountedNonce(const Key& key) : gcm_(key) {}
-
-  Tag encrypt(AesGcm::Nonce count, Bytes page, Bytes plain, std::byte* cipher) const override {
-    return gcm_.encrypt(count, page, plain, cipher);
-  }
-  bool decrypt(AesGcm::Nonce count, Bytes page, Bytes cipher, const Tag& seal,
-               std::byte* plain) const override {
-    return same_tag(seal, gcm_.decrypt(count, page, cipher, plain));
-  }
-
- private:
-  AesGcm gcm_;
-};
-
-class PageSealer::SyntheticNonce final : public Cipher {
- public:
-  explicit SyntheticNonce(const Key& key)
+  explicit Cipher(const Key& key)
       : hash_(derive_key(key, "page hash", {})), veil_(key), stream_(derive_key(key, "page stream", {})) {}
 
-  Tag encrypt(AesGcm::Nonce count, Bytes page, Bytes plain, std::byte* cipher) const override {
+  Tag encrypt(AesGcm::Nonce count, Bytes page, Bytes plain, std::byte* cipher) const {
     const Tag seal = seal_of(count, page, plain);
     stream_.encrypt(nonce_from(seal), {}, plain, cipher);
     return seal;
   }
-  bool decrypt(AesGcm::Nonce count, Bytes page, Bytes cipher, const Tag& seal,
-               std::byte* plain) const override {
+  [[nodiscard]] bool decrypt(AesGcm::Nonce count, Bytes page, Bytes cipher, const Tag& seal,
+                             std::byte* plain) const {
     std::ignore = stream_.decrypt(nonce_from(seal), {}, cipher, plain);
     return same_tag(seal, seal_of(count, page, {plain, cipher.size()}));
   }
@@ -80,13 +56,7 @@ class PageSealer::SyntheticNonce final : public Cipher {
   AesGcm stream_;  // Only for its counter mode.
 };
 
-PageSealer::PageSealer(const Key& key, Sealing sealing) {
-  if (sealing == Sealing::counted_nonce) {
-    cipher_ = std::make_unique<CountedNonce>(key);
-  } else {
-    cipher_ = std::make_unique<SyntheticNonce>(key);
-  }
-}
+PageSealer::PageSealer(const Key& key) : cipher_(std::make_unique<Cipher>(key)) {}
 
 PageSealer::~PageSealer() = default;
 

@@ -25,18 +25,13 @@ T random_value() {
 // Covers the ciphertext, the seal and the version.
 uint64_t page_checksum(const wire::SealedPage& page, wire::Version version);
 
-enum class Sealing : uint8_t {
-  // AES-256-GCM with the version as the nonce, for processes that a daemon of release 0.6.0 took on.
-  counted_nonce,
-  // The seal is a keyed hash of the page, its number and its version, and serves as the nonce. So a clone of
-  // this host, which gives the same version to other contents, shows nothing of either.
-  synthetic_nonce,
-};
-
+// The seal is a keyed hash of the page, its number and its version, and serves as the nonce. So a clone of
+// this host, which gives the same version to other contents, shows nothing of either.
+//
 // Safe to use from several threads at once.
 class PageSealer {
  public:
-  explicit PageSealer(const Key& key, Sealing sealing = Sealing::synthetic_nonce);
+  explicit PageSealer(const Key& key);
   ~PageSealer();
 
   // Sets the checksum too. `plain` is one page.
@@ -51,8 +46,6 @@ class PageSealer {
 
  private:
   class Cipher;
-  class CountedNonce;
-  class SyntheticNonce;
 
   void seal_blocks(Page page, wire::Version version, Bytes blocks, wire::SealedPage& sealed) const;
   [[nodiscard]] bool open_blocks(Page page, wire::Version version, const wire::SealedPage& sealed,

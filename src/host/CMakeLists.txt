@@ -58,7 +58,6 @@ add_library(farfence_pager STATIC
   replicas/extent_map.cpp
   replicas/grants.cpp
   replicas/inquest.cpp
-  replicas/parting.cpp
   replicas/repair.cpp
   state/records.cpp)
 target_link_libraries(farfence_pager PUBLIC
@@ -95,7 +94,7 @@ add_library(farfence_host STATIC
   daemon/processes/cgroup_plan.cpp
   daemon/processes/client.cpp
   daemon/processes/ended_counts.cpp
-  daemon/processes/later_features.cpp
+  daemon/processes/other_releases.cpp
   daemon/processes/memory_cgroups.cpp
   daemon/processes/namesakes.cpp
   daemon/processes/owners.cpp

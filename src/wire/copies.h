@@ -49,7 +49,8 @@ struct Grant {
   uint64_t despite_drain = 0;  // Nonzero for second copies that no other donor can take.
 };
 
-// Clones that are *read-only* take the room of one copy between them.
+// Clones that are *read-only* take the room of one copy between them. Stores may hold some that 0.6.0 asked
+// for, which hosts of 0.6.1 still part and donors still rescue.
 enum class Sharing : uint8_t {
   none,
   share,  // The clone and its original become read-only.

@@ -48,7 +48,7 @@ BUGS = {
         Edit("src/host/replicas/commitment.cpp", "!map_.write_targets(extent).empty()", "!map_.copies(extent).empty()"),
     ],
     "zeros are mapped writable before they have room": [
-        Edit("src/host/paging/context.h", "is_writable(page) && has_room(page)", "is_writable(page)"),
+        Edit("src/host/paging/context.h", "is_writable(page) && committed(page)", "is_writable(page)"),
     ],
     "a page that its process discarded keeps its version": [
         Edit(DROPS, "table_.set_version(page, 0);", ""),

@@ -85,7 +85,7 @@ Promises::DonorSet Promises::holders_among(const NamedCopies& copies, const Page
 
 std::map<Page, Promises::DonorSet> Promises::holders_of(const Process& process, Extent extent) const {
   const NamedCopies copies = copies_by_ticket(process, extent);
-  const PageSealer sealer(process.record->key, process.record->sealing());
+  const PageSealer sealer(process.record->key);
   std::map<Page, DonorSet> holders;
   for (Page page = used_pages(extent).first; page < used_pages(extent).end(); ++page) {
     if (rests_on_donors(process, page)) holders[page] = holders_among(copies, sealer, process, page);
@@ -104,7 +104,7 @@ size_t Promises::domains_of(DonorSet donors) const {
 // ---- Two copies before a frame is reused, and from then on.
 
 void Promises::check_stored(Process& process, PageRange pages, const NamedCopies& copies) {
-  const PageSealer sealer(process.record->key, process.record->sealing());
+  const PageSealer sealer(process.record->key);
   for (Page page = pages.first; page < pages.end(); ++page) {
     if (!rests_on_donors(process, page)) continue;
     require(process.record->versions[page] < host::kLostMark,

@@ -18,7 +18,7 @@ RECORDS = HERE / "layouts"
 FILES = ["wire/*.h", "net/envelope.h", "net/handshake.h", "net/link_gauge.h", "channel/*.h",
          "client/attachment.h", "client/preload/environment.cpp", "client/traps/call_filter.cpp",
          "host/state/records.h", "host/state/run_file.h", "host/state/succession.cpp", "donor/store/layout.h"]
-NAMESPACES = r"(wire|channel|donor::layout)::(?!Reader|Writer|kFeatures$)\w+"
+NAMESPACES = r"(wire|channel|donor::layout)::(?!Reader|Writer|kFeatures$|kLeastFeatures$|kEarliestRelease$)\w+"
 NAMES = ["net::QueueEcho", "net::Envelope", "net::Handshake", "net::kProtocolVersion",
          "channel::Previews::Slot::kCopying", "channel::Previews::Slot::kCopied", "channel::Previews::Slot::kAbandoned",
          "host::HostRecord", "host::PartitionRecord", "host::RunRecord", "host::LastStart", "host::kStateFormat",

@@ -58,8 +58,6 @@ Result<int> at_risk(const Invocation& call) {
       continue;
     }
     std::ranges::copy(reply->at("processes"), std::back_inserter(processes));
-    if (!counts_only_checked_copies(host) && count_of(host, "single_copy_bytes") != 0)
-      unknown.push_back(host.name + " is of a release that cannot tell while it repairs or checks copies");
   }
   if (call.settings.flag("json")) {
     print_json({{"processes", processes}, {"silent_hosts", silent}, {"unknown", unknown}});

@@ -28,10 +28,7 @@ Result<Json> ask_about_run(const Settings& settings, Json request,
   // A host also knows runs that have ended, so the only candidate is simply asked.
   if (hosts->size() != 1) {
     const auto lacks_it = [&](const Node& host) {
-      // A host of 0.6.0 names only the runs that have a paged process.
-      return std::ranges::count(list_of(host, "run_names"), Json(name)) == 0 &&
-             std::ranges::none_of(list_of(host, "partitions"),
-                                  [&](const Json& partition) { return partition.at("name") == name; });
+      return std::ranges::count(list_of(host, "run_names"), Json(name)) == 0;
     };
     if (request.at("command") == "explain" && std::ranges::all_of(*hosts, lacks_it)) {
       // It may have ended.

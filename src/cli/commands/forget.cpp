@@ -15,9 +15,8 @@ namespace {
 
 constexpr Duration kPoll = 200ms;
 
-// A donor of 0.6.0 does not say for how long it has been listening, but only since when it has run.
 double seconds_of_silence(const Node& donor, const Json& owner) {
-  const double listened = donor.status->value("listened_seconds", donor.status->value("uptime_seconds", 0.0));
+  const double listened = donor.status->at("listened_seconds");
   const Json& unheard = owner.at("seconds_since_heard");
   return unheard.is_null() ? listened : std::min(listened, unheard.get<double>());
 }

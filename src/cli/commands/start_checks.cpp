@@ -12,7 +12,7 @@
 #include "cli/terminal.h"
 #include "crypto/key_agreement.h"
 #include "host/daemon/arena/kernel_trial.h"
-#include "host/daemon/processes/later_features.h"
+#include "host/daemon/processes/other_releases.h"
 #include "host/daemon/processes/recorded_runs.h"
 #include "host/state/state_dir.h"
 #include "net/udp_socket.h"
@@ -178,7 +178,7 @@ Result<> prepare_start(const Settings& settings, host::HostOptions& options) {
   FARFENCE_TRY(check_room_for_first_start(settings, places));
   // A start checks these once it has locked the state.
   FARFENCE_TRY(host::StateDir::check_socket(places));
-  FARFENCE_TRY(host::check_for_later_features(options.state_dir));
+  FARFENCE_TRY(host::check_for_other_releases(options.state_dir));
   // A start goes on in spite of this, since programs wait for it.
   return host::check_room_for_recorded_runs({options.state_dir, options.socket_path}, options.cache);
 }

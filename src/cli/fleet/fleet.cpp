@@ -124,12 +124,6 @@ Json status_request(Freshness freshness) {
   return request;
 }
 
-void discount_unchecked_copies(Node& host) {
-  if (!host.status || counts_only_checked_copies(host)) return;
-  (*host.status)["single_copy_bytes"] =
-      std::max(count_of(host, "single_copy_bytes"), count_of(host, "unchecked_bytes"));
-}
-
 }  // namespace
 
 Options operator_options() {
@@ -252,7 +246,6 @@ void Fleet::ask_status(const std::vector<Node*>& nodes, const Json& request) {
       replies[i] = fail("a {} answers there, not a {}", replies[i]->value("role", ""), asked[i]->role);
     if (replies[i]) asked[i]->name = replies[i]->at("name");
     asked[i]->status = std::move(replies[i]);
-    if (asked[i]->role == "host") discount_unchecked_copies(*asked[i]);
   }
 }
 

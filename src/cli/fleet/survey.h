@@ -67,10 +67,6 @@ inline bool any_answers(const std::vector<Node>& nodes) { return silent_among(no
 inline bool no_seed_answers(const Survey& survey) {
   return survey.hosts.empty() && !any_answers(survey.donors);
 }
-// A host of 0.6.0 may take an empty or unchecked copy for one that holds pages.
-inline bool counts_only_checked_copies(const Node& host) {
-  return host.status->value("counts_only_checked_copies", false);
-}
 // What `host` says of `donor`. Empty if it has never heard it.
 Json view_from(const Node& host, const Node& donor);
 

@@ -102,9 +102,7 @@ Result<LocalCluster> LocalCluster::load(const fs::path& dir) {
     return fail("there is no cluster in {0}; start one with `farfence up --dir {0}`", dir.string());
   if (!file) return fail_errno("cannot read {}", cluster.record_path().string());
   try {
-    auto record = admin::Json::parse(file);
-    record.emplace("made_key", false);  // Records from before 0.5.0 do not say.
-    record.get_to(cluster);
+    admin::Json::parse(file).get_to(cluster);
   } catch (const admin::Json::exception& error) {
     return fail("{} is not a cluster's record: {}", cluster.record_path().string(), error.what());
   }

@@ -132,8 +132,7 @@ bool await_attempt(HostLink& host, long child, const Birth& birth) {
   return birth.state == Birth::needs_snapshot;
 }
 
-// Other threads' writes wait meanwhile, so a long repair is left to the child. A daemon of 0.6.0 cannot do
-// that.
+// Other threads' writes wait meanwhile, so a long repair is left to the child.
 farfence_error ask_for_later_snapshot(HostLink& host, Birth& birth) {
   const channel::Mailbox& mailbox = host.evictor.channel().mailbox;
   farfence_error error = host.call(channel::Call::fork_try);
@@ -141,7 +140,7 @@ farfence_error ask_for_later_snapshot(HostLink& host, Birth& birth) {
   if (error != FARFENCE_OK || mailbox.value != 0) return error;
   error = host.call(channel::Call::fork_resume);
   birth.may_lack_copies = error == FARFENCE_OK;
-  return mailbox.refusal == channel::Refusal::unknown ? host.call(channel::Call::fork_begin) : error;
+  return error;
 }
 
 void await_adoption(HostLink& host, long child, Birth& birth) {

@@ -276,7 +276,7 @@ Json Commands::status(const Json& request) const {
               {"release", kRelease},
               {"identity", net::identity_of(id_)},
               {"pid", getpid()},
-              {"counts_only_checked_copies", true},
+              {"counts_only_checked_copies", true},  // Commands of 0.6.1 look for it.
               {"cache_bytes", cache_.bytes()},
               {"link_bytes_per_second", static_cast<uint64_t>(caller_.gauge().rate())},
               {"marks_work", caller_.gauge().marks().marks_work()},

@@ -18,7 +18,7 @@
 #include "host/daemon/commands.h"
 #include "host/daemon/door/door.h"
 #include "host/daemon/operators_port.h"
-#include "host/daemon/processes/later_features.h"
+#include "host/daemon/processes/other_releases.h"
 #include "host/daemon/processes/owners.h"
 #include "host/daemon/stalls/lock_holders.h"
 #include "host/fleet/discovery.h"
@@ -269,7 +269,7 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
       StateDir::open({options.identity_dir, options.state_dir, options.listen, options.socket_path});
   FARFENCE_TRY(state);
   const absl::Cleanup if_the_start_fails = [&] { state->note_stop(); };
-  FARFENCE_TRY(check_for_later_features(options.state_dir));
+  FARFENCE_TRY(check_for_other_releases(options.state_dir));
   note_own_features(state->host());
   const auto caller =
       net::Caller::create({.cluster_keys = options.cluster_keys,

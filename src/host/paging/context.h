@@ -46,10 +46,7 @@ class SharedFlag {
 // log, whatever is atomic, and whatever changes only while the gate is closed.
 struct Context : PartitionParts {
   explicit Context(const PartitionParts& parts)
-      : PartitionParts(parts),
-        map(replicas.map),
-        table(replicas, channel),
-        sealer(replicas.record.key, replicas.record.sealing()) {}
+      : PartitionParts(parts), map(replicas.map), table(replicas, channel), sealer(replicas.record.key) {}
 
   [[nodiscard]] uint64_t free_frames() const {
     return minus_or_zero(allowance_but_for(forfeited), table.held());
@@ -89,9 +86,6 @@ struct Context : PartitionParts {
   [[nodiscard]] uint64_t revision_of_use() const {
     return map.revision() + (channel.commits_on_touch ? channel.mailbox.asked.load() : 0);
   }
-  [[nodiscard]] bool has_room(Page page) const {
-    return committed(page) && !replicas.is_shared(extent_of(page));
-  }
   // The first from `extent` on that is open or has frames, or `end` if none comes before it.
   [[nodiscard]] Extent next_occupied(Extent extent, Extent end) const {
     const auto open = map.open_extents().lower_bound(extent);
@@ -115,7 +109,7 @@ struct Context : PartitionParts {
   }
 
   // Whether the page may be mapped writable, or lose its protection, before a thread is seen to write it.
-  [[nodiscard]] bool may_dirty(Page page) const { return is_writable(page) && has_room(page); }
+  [[nodiscard]] bool may_dirty(Page page) const { return is_writable(page) && committed(page); }
   [[nodiscard]] bool is_writable(Page page) const {
     return channel.writable.test(page) && !channel.holds.stop(page, /*write=*/true);
   }

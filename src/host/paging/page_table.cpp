@@ -114,9 +114,7 @@ void PageTable::follow(Page page, PageState before, PageState state) {
 }
 
 void PageTable::note_change(Extent extent) {
-  if (changed(extent) || !map_.committed(extent)) return;
-  record_.extents[extent].shared_since = 0;
-  changed(extent) = true;
+  if (!changed(extent) && map_.committed(extent)) changed(extent) = true;
 }
 
 void PageTable::anticipate(Page page) const {

@@ -116,16 +116,6 @@ TEST_F(PartitionTest, ASlotCountsAsUsedThoughOthersHaveComeBackSinceItWasLent) {
   EXPECT_GE(run_->holding().outboxes, used);
 }
 
-TEST_F(PartitionTest, ACopyMovesIfItsDonorHasNoRoomForAWrite) {
-  Partition partition(parts_, {{{.pages = {0, 1}, .dirty = true}}}, false, now_);
-  flush(partition, 1);
-  const wire::PageItem item = writes_.at(0).items.at(0);
-  answer_write(partition, item, wire::Status::no_room);
-
-  EXPECT_EQ(replicas_.map.copies(0).size(), kDonors);
-  EXPECT_EQ(replicas_.map.leaving(0), item.copy);
-}
-
 TEST_F(PartitionTest, AWriteThatItsDonorsPutOffIsSeldomRepeatedAndCountsAgainstNeither) {
   Partition partition(parts_, {{{.pages = {0, 1}, .dirty = true}}}, false, now_);
   flush(partition, 1);
@@ -152,15 +142,6 @@ TEST_F(PartitionTest, AWriteThatIsOnlyGuessedTakesNoRoom) {
     for (const Duration later : {0ms, 10ms}) partition.maintain(lane_, now_ + later);
     EXPECT_EQ(replicas_.map.open_extents().contains(kExtents), !nudged);
   }
-}
-
-TEST_F(PartitionTest, OnlyAnUnchangedExtentStaysSharedForAnEarlierDaemon) {
-  auto& extents = replicas_.record.extents;
-  extents[0].shared_since = extents[1].shared_since = 1;
-  const std::vector<ResidentRun> resident{{.pages = {0, 1}}, {.pages = {kExtentPages, 1}, .dirty = true}};
-  const Partition partition(parts_, resident, false, now_);
-  EXPECT_EQ(extents[0].shared_since, 1);
-  EXPECT_EQ(extents[1].shared_since, 0);
 }
 
 TEST_F(PartitionTest, AWriteThatWentToARescueGoesToANewCopyWithoutATimeout) {

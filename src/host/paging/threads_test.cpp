@@ -303,8 +303,7 @@ TEST_F(ManyThreads, LoseNoPageOfAReservation) {
 TEST_F(ManyThreads, HavePlainFaultsServedWhileTheLockIsHeld) {
   constexpr Page kMapped = 0, kStored = 100, kFresh = 200;
   std::array<std::byte, kPageBytes> contents{std::byte{7}};
-  PageSealer(replicas_.record.key, replicas_.record.sealing())
-      .seal(kStored, 1, contents.data(), pages_[kStored].stored);
+  PageSealer(replicas_.record.key).seal(kStored, 1, contents.data(), pages_[kStored].stored);
   replicas_.record.extents[0].written = true;
   replicas_.record.versions[kStored] = pages_[kStored].version = 1;
   pages_[kStored].latest = 7;

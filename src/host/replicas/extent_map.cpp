@@ -54,7 +54,6 @@ ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), f
     ExtentRecord& stored = record.extents[extent];
     if (!stored.committed) {
       for (auto& copy : stored.copies) copy = CopyRef{};  // The fleet will find and free them.
-      stored.shared_since = 0;
       continue;
     }
     open_.insert(open_.end(), extent);
@@ -318,7 +317,6 @@ void ExtentMap::commit(Extent extent) {
 void ExtentMap::close(Extent extent) {
   record_.extents[extent].committed = false;
   record_.extents[extent].written = false;
-  record_.extents[extent].shared_since = 0;
   states()[extent].committed = false;
   note_change(extent);
   for (const Copy& copy : copies(extent)) remove(extent, copy.id());

@@ -45,21 +45,6 @@ void Grants::add_clone(Extent extent, const Copy& original, Ceiling ceiling) {
   ask(extent, fleet_.copies.add_on(original.donor()), ceiling, original);
 }
 
-std::optional<bool> Grants::part(Extent extent, const Copy& copy, Ceiling ceiling) {
-  if (const auto answer = parted_.find(copy.id()); answer != parted_.end()) return answer->second;
-  const wire::GrantItem item{
-      .copy = copy.id(), .tag = extent, .sharing = wire::Sharing::part, .attempt = parting_};
-  if (pending_.insert({copy.id(), {.item = item, .donor = copy.donor(), .ceiling = ceiling}}).second)
-    due_ = {};
-  return std::nullopt;
-}
-
-void Grants::begin_parting() {
-  ++parting_;
-  parted_.clear();
-  std::erase_if(pending_, [](const auto& entry) { return entry.second.item.sharing == wire::Sharing::part; });
-}
-
 void Grants::confirm(Extent extent, const Copy& copy, Ceiling ceiling) {
   const Pending grant{.item = {.copy = copy.id(), .tag = extent}, .donor = copy.donor(), .ceiling = ceiling};
   const auto asked = pending_.find(copy.id());
@@ -131,9 +116,6 @@ void Grants::on_reply(const wire::Header& header, wire::Reader reader) {
   for (const wire::GrantItem& answer : reader.take<wire::GrantItem>(header.count)) {
     const auto found = pending_.find(answer.copy);
     if (found == pending_.end() || !map_.is_current(found->second.donor, header)) continue;
-    if (const wire::GrantItem& asked = found->second.item;
-        answer.sharing != asked.sharing || answer.attempt != asked.attempt)
-      continue;
     if (answer.status == wire::Status::drain_unheard) {
       fleet_.watch.ask_for_news(found->second.donor);
       found->second.sendings = {};
@@ -145,11 +127,6 @@ void Grants::on_reply(const wire::Header& header, wire::Reader reader) {
     const Extent extent = grant.item.tag;
     const Copy* copy = map_.find(extent, answer.copy);
     if (copy == nullptr || copy->donor() != grant.donor) continue;
-    if (answer.sharing == wire::Sharing::part && answer.status != wire::Status::no_such_copy) {
-      parted_[answer.copy] = answer.status == wire::Status::ok;
-      if (answer.status != wire::Status::ok) fleet_.placer.note_full(grant.donor, grant.ceiling);
-      continue;
-    }
     if (answer.status == wire::Status::ok) {
       map_.set_granted(extent, answer.copy, grant.item.clone_of != 0);
       if (grant.put_off) advanced_ = true;

@@ -25,10 +25,6 @@ class Grants {
   void add_copy_on(Extent extent, DonorIndex donor, Ceiling ceiling);
   // Adds a copy that starts as a snapshot of another process's copy, on the same donor.
   void add_clone(Extent extent, const Copy& original, Ceiling ceiling);
-  // Whether a read-only copy has been given room of its own. Asks for that until there is an answer, which
-  // stands until `begin_parting`.
-  std::optional<bool> part(Extent extent, const Copy& copy, Ceiling ceiling);
-  void begin_parting();
   // Asks again for a copy that was granted. That is all the audit that an unwritten extent needs.
   void confirm(Extent extent, const Copy& copy, Ceiling ceiling);
 
@@ -57,8 +53,6 @@ class Grants {
   ExtentMap& map_;
   Fleet& fleet_;
   std::map<wire::CopyId, Pending> pending_;
-  std::map<wire::CopyId, bool> parted_;
-  uint16_t parting_ = 0;
   Instant due_ = kNever;
   wire::CopyId next_ = 0;  // To look at. Zero between passes.
   bool held_back_ = false;

@@ -14,11 +14,6 @@ struct Replicas {
         map(record, fleet),
         grants(map, fleet) {}
 
-  // See Parting. For any thread.
-  [[nodiscard]] bool is_shared(Extent extent) const {
-    return map.committed(extent) && record.extents[extent].shared_since != 0;
-  }
-
   // For a process that has ended. A daemon that merely stops must leave the copies alone.
   void release_all() {
     while (!map.open_extents().empty()) map.close(*map.open_extents().begin());

@@ -1,6 +1,6 @@
 #include "host/state/daemon_lock.h"
 
-#include <sys/file.h>
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <limits>
@@ -68,7 +68,6 @@ Result<DaemonLock> DaemonLock::take(const fs::path& path, Remains& remains) {
   fchmod(lock.file_.get(), 0600);  // A copy may have another mode.
   if (!has_only_remains(lock.file_, 0, std::numeric_limits<off_t>::max(), remains))
     return fail("another host daemon is using {}", path.string());
-  lock.has_directory_too_ = flock(lock.directory(), LOCK_EX | LOCK_NB) == 0;
   return lock;
 }
 

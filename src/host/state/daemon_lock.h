@@ -20,13 +20,10 @@ class DaemonLock {
   static Result<DaemonLock> take(const std::filesystem::path& path, Remains& remains);
 
   [[nodiscard]] int directory() const { return directory_.get(); }
-  // Release 0.6.0 locks only the directory itself, as any user who can read it may.
-  [[nodiscard]] bool has_directory_too() const { return has_directory_too_; }
 
  private:
   Fd directory_;
   Fd file_;
-  bool has_directory_too_ = false;
 };
 
 }  // namespace farfence::host

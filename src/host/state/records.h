@@ -4,7 +4,7 @@
 // on it. What can be asked again is not kept: the kernel knows which pages are mapped and which are clean,
 // the channel holds the outbox, and donors can be audited. docs/architecture.md, "Restart", has the protocol.
 //
-// The successor may be of any release from 0.6.0 on, so no field ever moves. See channel/growth.h.
+// The successor may be of another release, so no field ever moves. See channel/growth.h.
 #pragma once
 
 #include <array>
@@ -56,7 +56,7 @@ struct HostRecord {
   // Features whose fields, in any record, are up to date. Each daemon clears those that it lacks.
   std::atomic<channel::Features> kept_up;
   channel::Release release;  // Of the last daemon.
-  SocketPath socket;         // At which the records' programs call. Release 0.6.0 leaves it empty.
+  SocketPath socket;         // At which the records' programs call.
   alignas(1024) Boot boot;
   alignas(1024) Custody custody;
   Name kernel_boot;  // In which the records' pids and pidfd inodes were given. Another gives them again.
@@ -65,7 +65,7 @@ struct HostRecord {
   std::atomic<wire::CopyId> last_copy;
   std::atomic<uint64_t> last_fork;
   std::atomic<Instant> informed_at;  // It knew every holder then. Zero until the first copy.
-  std::atomic<Duration> date_lead;   // Only release 0.6.0 uses it.
+  std::atomic<Duration> date_lead;   // Retired.
   std::atomic<uint32_t> donor_count;
   std::atomic<uint64_t> configured_copies;  // The room on donors that configured reservations hold.
   alignas(kPageBytes) std::array<DonorRecord, kMaxDonors> donors;
@@ -89,8 +89,7 @@ struct alignas(64) ExtentRecord {
   std::atomic<uint8_t> suspect_copies;  // A bit for each of `copies` that counts only once it is read back.
   channel::Spare<5> spare;
   std::array<std::atomic<CopyRef>, kMaxCopies> copies;  // Each is recorded before its grant is asked for.
-  // Only release 0.6.0 sets it, for relatives' extents that are alike. So any change to a page clears it.
-  std::atomic<uint64_t> shared_since;
+  std::atomic<uint64_t> shared_since;                   // Retired.
 };
 
 // The version of a page that no donor has any more.
@@ -137,9 +136,6 @@ struct PartitionRecord {
   // The latest version that was sent. Zero: the page reads as zeros unless it is mapped or in the outbox.
   alignas(kPageBytes) std::array<std::atomic<wire::Version>, kArenaPages> versions;
 
-  [[nodiscard]] Sealing sealing() const {
-    return (needs & channel::kSyntheticNonces) != 0 ? Sealing::synthetic_nonce : Sealing::counted_nonce;
-  }
   [[nodiscard]] size_t copies() const { return kLeastCopies + extra_copies; }
   [[nodiscard]] uint64_t first_ticket() const {
     return (ticket / wire::kTicketsOfProcess + fork + 1) * wire::kTicketsOfProcess + extra_copies;

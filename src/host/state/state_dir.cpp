@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
-#include <csignal>
 #include <regex>
 
 #include "crypto/key_agreement.h"
@@ -18,13 +17,6 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kRecordPrefix = "partition-";
 constexpr std::string_view kKeyName = "identity.key";
-
-// The kernel then grants no lease. One that is broken sends a signal, so that is made a harmless one.
-bool may_be_open_for_writing(const fs::path& path) {
-  const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file) return errno != ENOENT;
-  return fcntl(file.get(), F_SETSIG, SIGURG) != 0 || fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0;
-}
 
 // Another way to write the same place. Empty if there is no link on the way to it.
 fs::path with_first_link_followed(const fs::path& path) {
@@ -56,14 +48,6 @@ Result<> check_cannot_be_renamed(const fs::path& state_dir) {
     }
   }
   return {};
-}
-
-Result<DaemonLock> lock_state(const fs::path& state_dir, Remains& remains) {
-  auto lock = DaemonLock::take(state_dir, remains);
-  if (lock && !lock->has_directory_too() && !remains.any() &&
-      may_be_open_for_writing(state_dir / kHostRecordName))
-    return fail("another host daemon is using {}", state_dir.string());
-  return lock;
 }
 
 // An operator's copy of one, such as partition-7.bak, is none.
@@ -137,12 +121,18 @@ Result<std::optional<FoundState>> StateDir::look_into(const fs::path& state_dir)
     return fail_errno("cannot read the state in {}", state_dir.string());
   }
   if (format == 0) return std::nullopt;
-  if (release.view() == "0.6.0") found.socket = {};  // It keeps the one that a later release has recorded.
   if (format != kStateFormat) {
     return fail(
         "{} has state format {}, but this daemon reads format {}; start the earlier daemon, or end its "
         "programs and remove that directory",
         state_dir.string(), format, kStateFormat);
+  }
+  if (release.view() == "0.6.0") {
+    return fail(
+        "{} was last used by release 0.6.0; upgrade this host to {} first, or end its programs, stop its "
+        "daemon "
+        "and remove that directory",
+        state_dir.string(), channel::kEarliestRelease);
   }
   found.copied_in_use = custody.inode != 0 && custody != custody_of(state_dir);
   found.has_records = std::ranges::any_of(fs::directory_iterator(state_dir), is_of_a_program);
@@ -154,7 +144,7 @@ void StateDir::discard(const fs::path& state_dir, const fs::path& identity_dir) 
   const auto key = read_key_file(identity_dir / kKeyName);
   if (!state || !key || state->boot.founder != public_key_of(*key)) return;
   Remains remains;
-  const auto lock = lock_state(state_dir, remains);
+  const auto lock = DaemonLock::take(state_dir, remains);
   if (!lock) return;
   for (const auto& entry : fs::directory_iterator(state_dir)) {
     if (is_of_a_program(entry)) fs::remove_all(entry.path());
@@ -173,13 +163,13 @@ Result<> StateDir::check(const Places& places) {
 
 Result<> StateDir::check_socket(const Places& places) {
   const FoundState state = look_into(places.state_dir).value_or(std::nullopt).value_or(FoundState());
-  if (!state.has_records || state.socket == SocketPath() || state.socket == socket_of(places)) return {};
+  if (!state.has_records || state.socket == socket_of(places)) return {};
   return fail("the programs in {} call the daemon at {}; keep that socket until a daemon has seen them end",
               places.state_dir.string(), state.socket.view());
 }
 
 Result<> StateDir::lock(const Places& places) {
-  auto of_state = lock_state(places.state_dir, remains_);
+  auto of_state = DaemonLock::take(places.state_dir, remains_);
   FARFENCE_TRY(of_state);
   state_lock_ = std::move(*of_state);
   if (std::error_code absent; fs::equivalent(places.identity_dir, places.state_dir, absent)) return {};

@@ -70,7 +70,6 @@ def test_a_program_finds_no_descriptor_of_farfences(rig):
 
 
 def test_a_process_that_has_outlived_its_run_goes_on_without_the_reservation(rig):
-    """As one of 0.6.0's library may, which is not tied to its run."""
     script = shell(rig, "service", reserve="40M", attach="late")
     shutil.rmtree(f"{rig.socket()}.runs")
     assert ask(script, f"exec 3<&0; {shlex.join(SHELL)} <&3 & exit") == "ready"

@@ -1,6 +1,5 @@
 """Neither a user nor a name server keeps the host daemon from starting, and a start that fails harms nobody."""
 
-import fcntl
 import os
 import shutil
 import signal
@@ -12,7 +11,7 @@ import time
 import pytest
 
 from fleets import holds_within
-from local_cluster import execute, farfence, wait_until
+from local_cluster import execute, wait_until
 from runs import ask, next_line, reserved_mib, restart_host, shell, start_host, tell
 from users import NOBODY, as_nobody
 
@@ -21,8 +20,8 @@ CLIENT = """
 import fcntl, os, socket, struct, sys
 door = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
 door.connect(sys.argv[1])
-VERSION, ATTACH, NEW_USERFAULTFD, PIDFD_THREAD = 8, 2, 0xAA00, os.O_EXCL
-door.send(struct.pack("II16s1000s", VERSION, ATTACH, os.urandom(16), b"odd"))
+VERSION, ATTACH, FEATURES, NEW_USERFAULTFD, PIDFD_THREAD = 8, 2, 1, 0xAA00, os.O_EXCL
+door.send(struct.pack("II16s256sQ736x", VERSION, ATTACH, os.urandom(16), b"odd", FEATURES))
 device, channel, doorbell = socket.recv_fds(door, 512, 3)[1]
 faults = fcntl.ioctl(device, NEW_USERFAULTFD, os.O_NONBLOCK)
 socket.send_fds(door, [struct.pack("Qiii492x", int(sys.argv[2]), faults, channel, doorbell)],
@@ -80,19 +79,6 @@ def test_a_users_lock_on_a_folder_keeps_no_daemon_out(rig, folder):
     second = execute(rig.command_of("host0"), check=False)
     assert second.returncode == 1 and "another host daemon is using" in second.stderr
     rig.verify()
-
-
-def test_a_daemon_that_locks_only_the_folders_is_respected_and_kept_out(rig):
-    """As release 0.6.0 does."""
-    state = rig.memory / "host0.state"
-    folder = os.open(state, os.O_RDONLY)
-    with pytest.raises(BlockingIOError):
-        fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    rig.kill("host0")
-    fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    with open(state / "host", "r+b"):
-        assert start_host(rig) == 1 and "another host daemon is using" in rig.logs()["host0"]
-    os.close(folder)
 
 
 @pytest.mark.parametrize("owner, mode", [(NOBODY["user"], 0o700), (0, 0o777 | stat.S_ISVTX)], ids=["a user's", "open"])
@@ -279,15 +265,6 @@ def test_a_state_can_be_moved_back_after_a_start_that_failed(rig):
     move(elsewhere, state)
     assert start_host(rig, state_dir=state) is None, rig.logs()["host0"].splitlines()[-1]
     rig.verify()
-
-
-def test_the_recorded_socket_does_not_count_after_a_release_that_records_none(rig):
-    shell(rig, "waiting")
-    rig.kill("host0")
-    release = farfence("--version").stdout.split()[1].encode()
-    with open(rig.memory / "host0.state/host", "r+b") as record:
-        os.pwrite(record.fileno(), b"0.6.0".ljust(len(release), b"\0"), record.read().index(release))
-    assert start_host(rig, socket=rig.memory / "other.sock") is None
 
 
 def test_the_socket_changes_only_once_its_programs_have_ended(rig):

@@ -118,23 +118,8 @@ def test_node_by_node_and_back(make_machines, later, host_first, stop):
                          rig.recorder("library", roles="hfe", size=8 * MiB, reserve=MiB)):
             programs[recorder.do("work").process.pid] = rig.builds["host0"]
 
-    def take_host_back_to_0_6_0():
-        """It cannot open the pages of a process that attached under a later daemon, so none may be left or start."""
-        assert "0.6.0 lacks" in execute([old / "bin/farfence", *rig.command_of("host0", check_config=True)[1:]],
-                                        check=False).stderr
-        for recorder in rig.running():
-            if programs[recorder.do("rest").process.pid] == new:
-                recorder.finish()
-                del programs[recorder.process.pid]
-        rig.change("host0", old, stop)
-        for recorder in rig.running():
-            recorder.do("work")
-
     def change(name, build):
-        if name == "host0" and releases[build] == "0.6.0":
-            take_host_back_to_0_6_0()
-        else:
-            rig.change(name, build, stop)
+        rig.change(name, build, stop)
         if name == "host0" and build not in programs.values():
             start_programs()
         rig.await_progress(200)

@@ -61,7 +61,6 @@ Result<std::shared_ptr<ServedProcess>> Processes::start_new(std::shared_ptr<Run>
   auto replicas = replicas_.take();
   FARFENCE_TRY(replicas);
   (*replicas)->record.key = random_value<Key>();
-  (*replicas)->record.needs |= channel::kSyntheticNonces;
   (*replicas)->record.ticket = random_value<uint64_t>() | 1;
   (*replicas)->record.extra_copies = runs_.spec_of(*run).copies_wanted() - kLeastCopies;
   return ServedProcess::start(services_,
@@ -83,7 +82,7 @@ Result<> Processes::enrol(const std::shared_ptr<ServedProcess>& process, int pid
             .run = origin.run->record.token,
             .ready = ready};
   client.ready.arena_address = origin.arena->address_of(0);
-  origin.replicas->record.needs |= runs_.spec_of(*origin.run).needs;
+  origin.replicas->record.needs |= channel::kLeastFeatures | runs_.spec_of(*origin.run).needs;
   auto task = Task::process(pid);
   FARFENCE_TRY(task);
   FARFENCE_TRY(check_can_retake(evictor, ready));

@@ -117,8 +117,6 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
     case Kind::unpoison:
     case Kind::release:
       return discard(call);
-    case Kind::fork_tidy:
-      return Refusal::none;
     case Kind::flush:
       return flush(call);
     case Kind::take_in:
@@ -150,6 +148,8 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
       snapshot_.reset();
       repair_wait_.reset();
       return Refusal::none;
+    case Kind::fork_tidy:
+      break;
   }
   return Refusal::unknown;
 }

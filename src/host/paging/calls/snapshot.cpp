@@ -52,7 +52,6 @@ Snapshot::Snapshot(Context& context, Loader& loader, const Outbox& outbox, Evict
       child_(std::move(child)) {
   stage_ = ForkStage::repairing;
   child_.replicas->record.key = context.replicas.record.key;
-  child_.replicas->record.needs |= context.replicas.record.needs & channel::kSyntheticNonces;
   child_.replicas->record.ticket = context.replicas.record.ticket;
   child_.replicas->record.extra_copies = context.replicas.record.extra_copies;
   child_.replicas->map.draw_on(context.run.room);

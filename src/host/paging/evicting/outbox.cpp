@@ -12,18 +12,6 @@ constexpr Duration kStalledAfter = 2ms;
 constexpr Duration kRedirectAfter = 5ms;  // A change of the map. By then nearly all pages have been stored.
 constexpr Duration kResendPutOffAfter = 100ms;  // The donor may have had no room to keep it.
 
-// A read-only copy that no Parting has reached takes its room at the first write. If its donor has none, it
-// moves.
-void move_away(Replicas& replicas, Extent extent, wire::CopyId copy, Instant now) {
-  ExtentMap& map = replicas.map;
-  if (map.settled(extent)) {
-    const Copies partners = all_but(map.copies(extent), copy);
-    if (replicas.grants.add_copy(extent, partners, wire::kFullCeiling, now) != channel::Refusal::none) return;
-    map.set_leaving(extent, copy);
-  }
-  map.note_waiter(extent, ExtentMap::Waiter::read);
-}
-
 }  // namespace
 
 Outbox::Outbox(Context& context)
@@ -247,8 +235,6 @@ void Outbox::on_reply(const Lane& lane, wire::Reader reader, Instant now) {
 
     if (item.status == wire::Status::no_such_copy) {
       context_.map.remove(extent, item.copy);
-    } else if (item.status == wire::Status::no_room) {
-      move_away(context_.replicas, extent, item.copy, slot.sent_at);
     } else if (item.status == wire::Status::working) {
       for (Sending& sending : slot.sent) sending.put_off |= sending.copy == item.copy;
     } else if (item.status == wire::Status::ok) {

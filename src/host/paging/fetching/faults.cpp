@@ -32,7 +32,7 @@ constexpr Duration kPatienceWithFork = 20ms;  // Writes that pass it come no fas
 // this stage. So such a write comes before the fork, and the child has it too.
 bool may_pass_fork(const Context& context, const Fault& fault) {
   return (fault.write || fault.protection) && context.fork == ForkStage::frozen &&
-         context.channel.holds.fork_yields && !context.replicas.is_shared(extent_of(fault.page)) &&
+         context.channel.holds.fork_yields &&
          context.table.held() < context.frames.allowance() + kForkOverdraft / 2;
 }
 
@@ -58,7 +58,7 @@ bool Faults::try_plain(const Fault& fault, Errands& errands, Instant now) {
   // A hold outlasts the change of a `foreign` bit, so it is looked at first.
   if (context_.channel.holds.stop(page, write) || context_.channel.foreign.test(page) ||
       context_.discarding.contains(page) || is_dubious(fault) ||
-      (write && (context_.short_of_replicas || !context_.has_room(page)))) {
+      (write && (context_.short_of_replicas || !context_.committed(page)))) {
     return false;
   }
   const PageWord word = context_.table.word(page);
@@ -200,7 +200,7 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
   }
   if (context_.discarding.contains(page) || !context_.drops.versions_hold()) return false;
   if (is_dubious(fault) && !stale_faults_.came_back(page, context_.revision_of_use())) return true;
-  if ((fault.write || fault.protection) && !context_.has_room(page) &&
+  if ((fault.write || fault.protection) && !context_.committed(page) &&
       (context_.in_use(page) || context_.table.state(page) != PageState::absent))
     return serve_without_room(fault, now);
   if ((fault.write || fault.protection) && context_.committed(page) && writes_must_wait() &&
@@ -228,7 +228,7 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
 // it is woken first.
 bool Faults::serve_without_room(const Fault& fault, Instant now) {
   if (fault.nudged) return false;
-  if (context_.has_room(fault.page) ? fault.hinted || room_.await_home(fault, now) : room_.await(fault, now))
+  if (context_.committed(fault.page) ? fault.hinted || room_.await_home(fault, now) : room_.await(fault, now))
     return false;
   return !long_waits_.came_back(fault.page, /*revision=*/0) || room_.fail(fault, now);
 }

@@ -59,7 +59,7 @@ WriteRoom::Write& WriteRoom::look_at(const Fault& fault, Instant now) {
 bool WriteRoom::fail(const Fault& fault, Instant now) {
   if (signalled_) return false;
   const Extent extent = extent_of(fault.page);
-  const bool has_room = context_.has_room(fault.page);
+  const bool has_room = context_.committed(fault.page);
   const Need& need = has_room ? home_ : needs_.at(extent);
   if (!has_room) given_up_[extent] |= need.in_outage;
   Write& write = writes_.at({fault.thread, fault.page});
@@ -110,15 +110,7 @@ void WriteRoom::look_ahead_of(Page page) {
 }
 
 bool WriteRoom::lacks_room(Extent extent) const {
-  return context_.map.committed(extent) ? context_.replicas.is_shared(extent)
-                                        : context_.channel.on_touch.test(extent);
-}
-
-// A write to a shared extent fails only in a child, and only on full donors. Forks are numbered in order.
-bool WriteRoom::is_owed_room(Extent extent, Refusal refusal) const {
-  const PartitionRecord& record = context_.replicas.record;
-  return context_.replicas.is_shared(extent) &&
-         (refusal != Refusal::capacity || record.extents[extent].shared_since > record.fork);
+  return !context_.map.committed(extent) && context_.channel.on_touch.test(extent);
 }
 
 Instant WriteRoom::step(Instant now) {
@@ -140,12 +132,7 @@ void WriteRoom::begin(Instant now) {
   choose(now);
   if (!busy()) return;
   asked_at_ = now;
-  const auto is_shared = [&](Extent extent) { return context_.replicas.is_shared(extent); };
-  if (std::ranges::any_of(asked_, is_shared)) {
-    std::erase_if(asked_, std::not_fn(is_shared));
-    parting_.emplace(context_.replicas, context_.fleet, asked_, charge_.claim());
-  }
-  charge_.expect(parting_ ? 0 : asked_.size());
+  charge_.expect(asked_.size());
   if (const Result<> allowed = charge_.check_limits(); !allowed)
     return end(Refusal::limit, allowed.error(), now);
   step(now);
@@ -170,7 +157,6 @@ void WriteRoom::choose(Instant now) {
 }
 
 std::optional<Refusal> WriteRoom::ask(Instant now) {
-  if (parting_) return parting_->step(now);
   if (!commitment_)
     commitment_.emplace(context_.map, context_.replicas.grants, context_.fleet, asked_, charge_.claim());
   // At every step, since a call may have released them meanwhile.
@@ -178,12 +164,9 @@ std::optional<Refusal> WriteRoom::ask(Instant now) {
 }
 
 void WriteRoom::end(Refusal verdict, const std::string& cause, Instant now) {
-  const bool were_shared = parting_.has_value();
   commitment_.reset();
-  parting_.reset();
   for (const Extent extent : asked_) {
     if (verdict == Refusal::none) given_up_.erase(extent);
-    if (were_shared) continue;
     if (verdict != Refusal::none || !context_.channel.on_touch.test(extent)) {
       release(extent);
     } else if (!needs_.contains(extent)) {
@@ -219,10 +202,8 @@ void WriteRoom::note_refusal(Extent extent, Need& need, Instant now) {
         fleet.balancer.spread_room(fleet.room.ceiling_if_even(charge_.claim()), context_.map.wanted());
     need.in_outage = fleet.room.is_short_by_an_outage();
   }
-  if (is_owed_room(extent, need.refusal)) {
-    need.hopeless = false;
-  } else if (const auto earlier = given_up_.find(extent);
-             earlier != given_up_.end() && (earlier->second || !need.in_outage)) {
+  if (const auto earlier = given_up_.find(extent);
+      earlier != given_up_.end() && (earlier->second || !need.in_outage)) {
     need.hopeless = true;
   } else if (need.refusal == Refusal::replicas) {
     need.hopeless = now - need.since >= kPatienceWithOutage;

@@ -4,7 +4,6 @@
 
 #include "host/paging/room/charge.h"
 #include "host/replicas/commitment.h"
-#include "host/replicas/parting.h"
 
 namespace farfence::host {
 
@@ -69,7 +68,6 @@ class WriteRoom {
   };
 
   [[nodiscard]] bool lacks_room(Extent extent) const;
-  [[nodiscard]] bool is_owed_room(Extent extent, channel::Refusal refusal) const;
   Write& look_at(const Fault& fault, Instant now);
   void choose(Instant now);
   std::optional<channel::Refusal> ask(Instant now);
@@ -88,7 +86,6 @@ class WriteRoom {
   std::vector<Extent> asked_;
   Instant asked_at_{};
   std::optional<Commitment> commitment_;
-  std::optional<Parting> parting_;  // In place of that, if they are shared.
   Extent looked_ahead_of_ = kArenaExtents;
   Instant sparing_until_{};  // After a refusal, extents are asked for singly, and none ahead.
   Fault failed_;             // The last write that did.
