@@ -46,4 +46,4 @@ Donors keep read-only clones, so their stores and their service to 0.6.0 hosts a
 If that donor has none for the run's class, the copy moves. If no donor has, a child gets `SIGBUS`, as it did. A parent waits until there is room or its children have ended, where 0.6.0 killed them. The mark in the record lasts until a page of the extent changes, so 0.6.0 can take the pool back.
 
 The price is that a running pool counts for more after the upgrade, against its limits too. A repair gives each process its own copy, so a pool that fits only by sharing [cannot be repaired](bugs/upgraded-pool-outgrows-the-fleet.md). So a fleet needs that room before its hosts are upgraded, as it would at the pool's next start anyway.
-`tests/faults/upgrades/test_shared_blocks.py` tries all this, given a build of 0.6.0.
+A test tried all this with a build of 0.6.0, until the next release [refused such pools](one-release-back.md).
