@@ -1,8 +1,9 @@
 # The programs find the libraries in ../lib, so an installed tree works under any prefix.
-set_target_properties(farfence_cli farfence-bench PROPERTIES INSTALL_RPATH "$ORIGIN/../lib")
-set(product farfence_cli farfence-bench farfence farfence_static farfence-preload)
+set_target_properties(farfence_cli farfence-bench farfence-runc PROPERTIES INSTALL_RPATH "$ORIGIN/../lib")
+set(product farfence_cli farfence-bench farfence-runc farfence farfence_static farfence-preload)
 add_custom_target(product DEPENDS ${product})
 install(TARGETS ${product} RUNTIME DESTINATION bin LIBRARY DESTINATION lib ARCHIVE DESTINATION lib)
+install(TARGETS farfence-launcher DESTINATION lib)
 install(DIRECTORY ../include/ DESTINATION include)
 install(DIRECTORY ../python/farfence DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)
 

@@ -22,6 +22,7 @@ add_library(farfence_operator STATIC
   settings/config_file.cpp
   settings/daemon_settings.cpp
   settings/live_changes.cpp
+  settings/run_options.cpp
   settings/settings.cpp
   terminal.cpp)
 target_link_libraries(farfence_operator

@@ -20,8 +20,9 @@ def prefix(tmp_path_factory):
 
 
 def test_the_installed_tree_stands_alone(prefix, tmp_path):
-    for program in "farfence", "farfence-bench":
+    for program in "farfence", "farfence-bench", "farfence-runc":
         assert str(BUILD) not in execute(["ldd", prefix / "bin" / program]).stdout
+    assert "statically linked" in execute(["ldd", prefix / "lib/farfence-launcher"]).stdout
     execute([prefix / "bin/farfence", "bench", "graph", "--scans", "1", "--duration", "1s"], cwd=tmp_path)
 
 

@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "cli/settings/run_options.h"
 #include "cli/settings/settings.h"
 #include "cli/terminal.h"
 
@@ -36,9 +37,6 @@ struct Command {
 inline constexpr Option kConfigOption{"config", Type::path,
                                       "Configuration file (default: /etc/farfence/farfence.toml)"};
 inline constexpr Option kJsonOption{"json", Type::flag, "Print JSON"};
-
-// A run's share of the cache, for `run` and `set`.
-Options share_options();
 
 Command up_command();
 Command down_command();

@@ -12,70 +12,18 @@
 namespace farfence::cli {
 namespace {
 
-// As env and timeout have them, apart from the program's own statuses.
-constexpr int kExitRefused = 125;
-constexpr int kExitNotExecutable = 126;
-constexpr int kExitNotFound = 127;
-
-// Any of these replaces what farfence_attach states, except for headroom, which it cannot state.
-Options term_options() {
-  const Options options{
-      {"name", Type::name, "The run's name (default: the program's)"},
-      {"commit-limit", Type::size, "The most far memory to allocate"},
-      choice_of("copies", "2|3", "How many failure domains keep each page (default: 2)"),
-      {"compress", Type::flag, "Compress pages on the network, which shows donors how well each does"},
-  };
-  return options + share_options();
-}
-
-channel::RunSpec spec_from(const Invocation& call) {
-  const Settings& settings = call.settings;
-  channel::RunSpec spec{
-      .name = Name::from(
-          settings.get_or("name", std::filesystem::path(call.program.front()).filename().string())),
-      .reserve_bytes = settings.get_or<uint64_t>("reserve", 0),
-      .limit_bytes = settings.get_or<uint64_t>("limit", 0),
-      .commit_limit_bytes = settings.get_or<uint64_t>("commit-limit", 0),
-      .divide_reservation = static_cast<uint8_t>(settings.flag("divide-reservation")),
-      .outlasts_exec = 1,
-      .paging_bits_per_second = settings.get_or<uint64_t>("paging-rate", 0),
-      .headroom_bytes = settings.get_or<uint64_t>("headroom", 0),
-      .owner = Name::from(settings.get_or<std::string>("owner", "")),
-      .compress = settings.flag("compress") ? 1U : 0U,
-      .reserve_room_bytes = settings.get_or<uint64_t>("reserve-room", 0),
-  };
-  if (settings.has("class")) {
-    spec.run_class = settings.get("class") == "latency" ? channel::Class::latency : channel::Class::batch;
-  }
-  if (settings.has("copies")) spec.copies = std::stoul(settings.get("copies"));
-  if (settings.has("commit"))
-    spec.commit = settings.get("commit") == "touch" ? channel::Commit::touch : channel::Commit::map;
-  if (settings.has("wait"))
-    spec.wait = settings.get("wait") == "spin" ? channel::Wait::spin : channel::Wait::sleep;
-  if (settings.get("heap") == "local") {
-    spec.heap = channel::Heap::local;
-    const auto is_given = [&](const Option& option) {
-      return option.name != "headroom" && settings.has(option.name);
-    };
-    if (std::ranges::none_of(term_options(), is_given)) spec.name = {};
-  } else {
-    spec.attaches_late = static_cast<uint8_t>(settings.get("attach") == "late");
-  }
-  return spec;
-}
-
 Result<int> run(const Invocation& call) {
   if (call.program.empty())
     return stop(kExitUsage, "run needs a program: farfence run [OPTIONS] -- COMMAND...");
-  if (call.settings.has("owner") && call.settings.flag("divide-reservation"))
-    return stop(kExitUsage, "a divided reservation has no owner: give --owner or --divide-reservation");
+  const auto spec = spec_from(call.settings, call.program.front());
+  if (!spec) return stop(kExitUsage, spec.error());
   const auto socket = chosen_socket(call.settings);
-  if (!socket) return stop(kExitRefused, socket.error());
-  const auto failure = client::launch(*socket, spec_from(call), call.program);
-  const int cause = errno;
-  complain(failure.error());
-  if (cause == 0) return kExitRefused;
-  return cause == ENOENT ? kExitNotFound : kExitNotExecutable;
+  if (!socket) return stop(client::LaunchFailure::kRefused, socket.error());
+  client::Invitation invitation;
+  if (const client::MaybeFailure failure = invitation.make(socket->c_str(), *spec))
+    return stop(client::LaunchFailure::kRefused, failure->reason.view());
+  const client::LaunchFailure failure = client::launch(invitation, call.program);
+  return stop(failure.status, failure.reason);
 }
 
 Result<int> bench(const Invocation& call) {
@@ -87,30 +35,9 @@ Result<int> bench(const Invocation& call) {
 
 }  // namespace
 
-Options share_options() {
-  return {
-      {"reserve", Type::size, "Cache that no neighbour can take; 0 for none"},
-      {"reserve-room", Type::size, "Far memory whose room on donors no neighbour can take; 0 for none"},
-      {"limit", Type::size, "The most that its share of the cache grows to; 0 for no limit"},
-      {"headroom", Type::size, "Further cache for snapshots, pins and locks, which others use until then"},
-      {"paging-rate", Type::rate, "The most to fetch, and the most to write back; 0 for no cap"},
-      choice_of("class", "latency|batch", "Unless stated: latency with a reservation, and batch without"),
-  };
-}
-
 Command run_command() {
-  const Options options{
-      {"dir", Type::path, "A local cluster's directory"},
-      {"owner", Type::name, "The program that owns the reservation, or the first words of its command"},
-      {"divide-reservation", Type::flag,
-       "Its processes divide the reservation by need; otherwise one owns it"},
-      choice_of("commit", "map|touch",
-                "Take donors' room when memory is mapped, or when it is written (default: the host's)"),
-      choice_of("heap", "far|local", "With local, only what the program gets from libfarfence is far", "far"),
-      choice_of("attach", "late|at-once", "With late, a process is not paged while it is small", "late"),
-      choice_of("wait", "spin|sleep", "How a thread waits for a page (default: the latency class spins)"),
-  };
-  return {"run", "Become a program whose memory is far", options + term_options() + socket_options(), run,
+  const Options local{{"dir", Type::path, "A local cluster's directory"}};
+  return {"run", "Become a program whose memory is far", local + run_options() + socket_options(), run,
           /*takes_program=*/true};
 }
 

@@ -9,10 +9,12 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <filesystem>
 #include <fstream>
 #include <sstream>
 
 #include "base/memory_limit.h"
+#include "base/result.h"
 #include "client/evictor/later_calls.h"
 #include "client/os/kernel_files.h"
 #include "client/os/libc_names.h"
@@ -91,30 +93,29 @@ void add_preload(std::string_view library) {
   setenv("LD_PRELOAD", preloads.c_str(), 1);
 }
 
-// Opens the run, and readies this process to become its first program.
-Result<> enter_run(const fs::path& socket_path, const channel::RunSpec& spec, const Prospect& program) {
-  const Result<std::string> library = find_preload_library();
-  FARFENCE_TRY(library);
-  Invitation invitation{.hello = {.purpose = channel::Purpose::open_run}};
+bool starts_small(const channel::RunSpec& spec) {
+  return spec.heap == channel::Heap::far && spec.attaches_late != 0;
+}
+
+bool has_terms(const Invitation& invitation) { return !invitation.hello.spec.name.view().empty(); }
+
+MaybeFailure open_run(Invitation invitation) {
+  const channel::RunSpec& spec = invitation.hello.spec;
   MaybeFailure failure = check_no_ring_is_open();
   if (!failure && spec.heap == channel::Heap::far) failure = try_later_calls();
-  const bool starts_small = spec.heap == channel::Heap::far && spec.attaches_late != 0;
-  if (!failure && starts_small) failure = try_calls_of_attaching();
-  if (!failure) failure = invitation.make(socket_path.c_str(), spec);
-  if (starts_small) invitation.hello.spec.small_heaps = count_small_heaps();
-  const bool has_terms = !spec.name.view().empty();
-  if (!failure && has_terms) failure = DaemonSocket().greet(invitation, {});
-  if (failure) return fail("{}", failure->reason.view());
-  if (!has_terms) setenv("FARFENCE_SOCKET", invitation.socket.sun_path, 1);
+  if (!failure && starts_small(spec)) failure = try_calls_of_attaching();
+  invitation.hello.purpose = channel::Purpose::open_run;
+  return failure || !has_terms(invitation) ? failure : DaemonSocket().greet(invitation, {});
+}
 
+void invite(const Invitation& invitation, const std::string& library, const Prospect& program) {
+  if (!has_terms(invitation)) setenv("FARFENCE_SOCKET", invitation.socket.sun_path, 1);
   if (is_older_glibc(program.loader.c_str())) add_preload(kLibpthread);
-  add_preload(*library);
-  if (spec.attaches_late != 0 && std::getenv("FARFENCE_RUN") == nullptr)  // Inside a run, libc is diverted.
+  add_preload(library);
+  // Inside a run, libc is diverted. A container's launcher has none to search, and is given that variable.
+  if (invitation.hello.spec.attaches_late != 0 && std::getenv("FARFENCE_RUN") == nullptr)
     setenv("FARFENCE_LIBC", list_libc_sites(kDivertedCalls).c_str(), 1);
   setenv("FARFENCE_RUN", encode_invitation(invitation).c_str() + kRunVariable.size(), 1);
-  if (spec.attaches_late != 0) return {};
-  if (const MaybeFailure refused = filter_run()) return fail("{}", refused->reason.view());
-  return {};
 }
 
 // Not by libc, whose call the filter would trap. Returns the error.
@@ -126,28 +127,45 @@ int become(const std::string& program, std::vector<const char*> argv) {
   return static_cast<int>(-sys(SYS_execve, _PATH_BSHELL, argv.data(), environ));
 }
 
-// Sets errno last, as launch.h promises it.
-Result<> fail_with(int error, std::string message) {
-  errno = error;
-  return tl::unexpected(std::move(message));
+LaunchFailure run_as(const std::string& program, const std::vector<std::string>& command) {
+  std::vector<const char*> argv(command.size() + 1);
+  std::ranges::transform(command, argv.begin(), &std::string::c_str);
+  const int error = errno = become(program, argv);
+  return {fail_errno("cannot run {}", program).value(),
+          error == ENOENT ? LaunchFailure::kNotFound : LaunchFailure::kNotExecutable};
+}
+
+enum class Place : uint8_t { first, beside };
+
+LaunchFailure launch_as(Place place, Invitation& invitation, const std::vector<std::string>& command) {
+  if (command.empty()) return {"no command was given"};
+  const std::optional<std::string> program = find_program(command.front());
+  if (!program) return {command.front() + ": command not found", LaunchFailure::kNotFound};
+  const Prospect prospect = examine_program(program->c_str());
+  if (place == Place::first && prospect.kind != Prospect::Kind::paged)
+    return {prospect.reason.c_str(), LaunchFailure::kNotExecutable};
+  const Result<std::string> library = find_preload_library();
+  if (!library) return {library.error()};
+
+  channel::RunSpec& spec = invitation.hello.spec;
+  if (starts_small(spec)) spec.small_heaps = count_small_heaps();
+  if (const MaybeFailure failure = place == Place::first ? open_run(invitation) : std::nullopt)
+    return {failure->reason.c_str()};
+  if (prospect.kind != Prospect::Kind::refused) invite(invitation, *library, prospect);
+  if (const MaybeFailure failure =
+          place == Place::first && spec.attaches_late == 0 ? filter_run() : std::nullopt)
+    return {failure->reason.c_str()};
+  return run_as(*program, command);
 }
 
 }  // namespace
 
-Result<> launch(const fs::path& socket_path, const channel::RunSpec& spec,
-                const std::vector<std::string>& command) {
-  if (command.empty()) return fail_with(0, "no command was given");
-  const std::optional<std::string> program = find_program(command.front());
-  if (!program) return fail_with(ENOENT, command.front() + ": command not found");
-  const Prospect prospect = examine_program(program->c_str());
-  if (prospect.kind != Prospect::Kind::paged) return fail_with(ENOEXEC, prospect.reason.c_str());
-  if (const Result<> entered = enter_run(socket_path, spec, prospect); !entered)
-    return fail_with(0, entered.error());
+LaunchFailure launch(Invitation invitation, const std::vector<std::string>& command) {
+  return launch_as(Place::first, invitation, command);
+}
 
-  std::vector<const char*> argv(command.size() + 1);
-  std::ranges::transform(command, argv.begin(), &std::string::c_str);
-  const int error = errno = become(*program, argv);
-  return fail_with(error, fail_errno("cannot run {}", *program).value());
+LaunchFailure launch_beside(Invitation invitation, const std::vector<std::string>& command) {
+  return launch_as(Place::beside, invitation, command);
 }
 
 }  // namespace farfence::client

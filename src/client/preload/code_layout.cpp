@@ -1,7 +1,6 @@
 #include "client/preload/code_layout.h"
 
 #include <link.h>
-#include <sys/personality.h>
 
 #include "client/os/byte_pairs.h"
 #include "client/os/libc_names.h"
@@ -11,10 +10,6 @@
 
 namespace farfence::client {
 namespace {
-
-// Linux ignores this flag. It tells the layout that a static program was given from one that a user chose.
-constexpr long kOwnChoice = SHORT_INODE;
-constexpr long kLayoutForStatic = ADDR_COMPAT_LAYOUT | kOwnChoice;
 
 // Of an executable that is not position-independent.
 constinit uintptr_t image_start = kLowCodeEnd;

@@ -3,9 +3,15 @@
 // the filter lets it fork and exec as it likes.
 #pragma once
 
+#include <sys/personality.h>
+
 #include "client/os/libc_detours.h"
 
 namespace farfence::client {
+
+// A personality. Linux ignores the second flag, which tells the layout that a static program was given from
+// one that a user chose.
+inline constexpr long kLayoutForStatic = ADDR_COMPAT_LAYOUT | SHORT_INODE;
 
 // At the start of a program. If it has inherited a static one's layout, it starts afresh in the usual one, so
 // that it can have static children in its turn.

@@ -1,0 +1,83 @@
+#include "cli/settings/run_options.h"
+
+#include <algorithm>
+#include <filesystem>
+
+namespace farfence::cli {
+namespace {
+
+// Any of these replaces what farfence_attach states, except for headroom, which it cannot state.
+Options term_options() {
+  const Options options{
+      {"name", Type::name, "The run's name (default: the program's)"},
+      {"commit-limit", Type::size, "The most far memory to allocate"},
+      choice_of("copies", "2|3", "How many failure domains keep each page (default: 2)"),
+      {"compress", Type::flag, "Compress pages on the network, which shows donors how well each does"},
+  };
+  return options + share_options();
+}
+
+}  // namespace
+
+Options share_options() {
+  return {
+      {"reserve", Type::size, "Cache that no neighbour can take; 0 for none"},
+      {"reserve-room", Type::size, "Far memory whose room on donors no neighbour can take; 0 for none"},
+      {"limit", Type::size, "The most that its share of the cache grows to; 0 for no limit"},
+      {"headroom", Type::size, "Further cache for snapshots, pins and locks, which others use until then"},
+      {"paging-rate", Type::rate, "The most to fetch, and the most to write back; 0 for no cap"},
+      choice_of("class", "latency|batch", "Unless stated: latency with a reservation, and batch without"),
+  };
+}
+
+Options run_options() {
+  const Options options{
+      {"owner", Type::name, "The program that owns the reservation, or the first words of its command"},
+      {"divide-reservation", Type::flag,
+       "Its processes divide the reservation by need; otherwise one owns it"},
+      choice_of("commit", "map|touch",
+                "Take donors' room when memory is mapped, or when it is written (default: the host's)"),
+      choice_of("heap", "far|local", "With local, only what the program gets from libfarfence is far", "far"),
+      choice_of("attach", "late|at-once", "With late, a process is not paged while it is small", "late"),
+      choice_of("wait", "spin|sleep", "How a thread waits for a page (default: the latency class spins)"),
+  };
+  return options + term_options();
+}
+
+Result<channel::RunSpec> spec_from(const Settings& settings, const std::string& program) {
+  if (settings.has("owner") && settings.flag("divide-reservation"))
+    return fail("a divided reservation has no owner: give --owner or --divide-reservation");
+  channel::RunSpec spec{
+      .name = Name::from(settings.get_or("name", std::filesystem::path(program).filename().string())),
+      .reserve_bytes = settings.get_or<uint64_t>("reserve", 0),
+      .limit_bytes = settings.get_or<uint64_t>("limit", 0),
+      .commit_limit_bytes = settings.get_or<uint64_t>("commit-limit", 0),
+      .divide_reservation = static_cast<uint8_t>(settings.flag("divide-reservation")),
+      .outlasts_exec = 1,
+      .paging_bits_per_second = settings.get_or<uint64_t>("paging-rate", 0),
+      .headroom_bytes = settings.get_or<uint64_t>("headroom", 0),
+      .owner = Name::from(settings.get_or<std::string>("owner", "")),
+      .compress = settings.flag("compress") ? 1U : 0U,
+      .reserve_room_bytes = settings.get_or<uint64_t>("reserve-room", 0),
+  };
+  if (settings.has("class")) {
+    spec.run_class = settings.get("class") == "latency" ? channel::Class::latency : channel::Class::batch;
+  }
+  if (settings.has("copies")) spec.copies = std::stoul(settings.get("copies"));
+  if (settings.has("commit"))
+    spec.commit = settings.get("commit") == "touch" ? channel::Commit::touch : channel::Commit::map;
+  if (settings.has("wait"))
+    spec.wait = settings.get("wait") == "spin" ? channel::Wait::spin : channel::Wait::sleep;
+  if (settings.get("heap") == "local") {
+    spec.heap = channel::Heap::local;
+    const auto is_given = [&](const Option& option) {
+      return option.name != "headroom" && settings.has(option.name);
+    };
+    if (std::ranges::none_of(term_options(), is_given)) spec.name = {};
+  } else {
+    spec.attaches_late = static_cast<uint8_t>(settings.get("attach") == "late");
+  }
+  return spec;
+}
+
+}  // namespace farfence::cli

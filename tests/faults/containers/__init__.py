@@ -1,0 +1,1 @@
+"""Programs in containers, under farfence-runc."""
