@@ -20,8 +20,8 @@ class Balancer {
   [[nodiscard]] bool claim_move(const Move& wanted);
   // A copy takes room on two donors meanwhile.
   [[nodiscard]] bool has_moves_under_way() const { return claimed_ && !repairs_.idle(); }
-  // For a write that lacks room for so many copies. Whether moves may yet make it. They are then the next
-  // round's.
+  // For a write or a fork that lacks room for so many copies. Whether moves may yet make it. They are then
+  // the next round's.
   [[nodiscard]] bool spread_room(Ceiling ceiling, size_t copies);
 
   // Under the fleet's lock. Returns when to call again.
@@ -39,7 +39,7 @@ class Balancer {
   std::atomic<bool> claimed_ = false;  // Any move, since the last were seen to have ended.
   std::vector<Move> moves_;
   Instant next_round_{};
-  std::vector<Move> wanted_;  // By a write, of the next round.
+  std::vector<Move> wanted_;  // By a write or a fork, of the next round.
   std::map<DonorIndex, Instant> too_full_since_;
 };
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <numeric>
 
+#include "host/fleet/balancer.h"
 #include "host/replicas/commitment.h"
 
 namespace farfence::host {
@@ -83,9 +84,7 @@ std::optional<Refusal> CloneRoom::step(Instant now) {
   }
   const bool all_accounted_for =
       awaited_ == Health::down && std::ranges::none_of(fleet_.view(), &DonorView::silent);
-  // A copy moves with its clone, so each donor may be left with one place that is of no use.
-  if (!patient || (all_accounted_for && !claim_.ask_for_room(fleet_.wants, map_.view().size())))
-    return Refusal::capacity;
+  if (!patient || (all_accounted_for && !ask_others_to_move())) return Refusal::capacity;
   if (claim_.has_gained_room()) {
     progress_at_ = now;
     standstill_.end();
@@ -93,6 +92,15 @@ std::optional<Refusal> CloneRoom::step(Instant now) {
   asked_at_ = all_accounted_for ? now + Commitment::kRestWhileDonorsGrow : now;
   awaited_ = Health::down;
   return std::nullopt;
+}
+
+// Forks fill their parent's donors faster than the balancer empties them, and can leave all the room in one
+// domain. Half of it is then spread, if that is enough.
+bool CloneRoom::ask_others_to_move() {
+  // A copy moves with its clone, so each donor may be left with one place that is of no use.
+  return claim_.ask_for_room(fleet_.wants, map_.view().size()) ||
+         fleet_.balancer.spread_room(halfway_from_mean(fleet_.view(), ceiling_),
+                                     map_.count_committed() * map_.wanted());
 }
 
 bool CloneRoom::plan() {

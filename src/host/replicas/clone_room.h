@@ -38,6 +38,8 @@ class CloneRoom {
     DonorIndex to;
   };
 
+  // Whether other processes' copies may yet make the room.
+  [[nodiscard]] bool ask_others_to_move();
   [[nodiscard]] bool plan();
   [[nodiscard]] bool plan_with(Margin margin, const Pairs& crowded);
   void start_moves();

@@ -4,6 +4,7 @@ import sys
 
 import pytest
 
+from actors import Actor
 from local_cluster import MiB
 from record import PATIENCE
 
@@ -85,6 +86,15 @@ def test_a_fork_that_the_fleet_has_no_room_for_is_refused(rig):
     parent = start_parent(rig, 320)
     assert next_step(parent) == "Cannot allocate memory"
     assert rig.node("host0")["refusals"]["capacity"] == 1
+
+
+def test_forks_wait_for_other_copies_to_move_if_only_one_donor_has_room(make_rig):
+    rig = make_rig(donors=3, donor_mib=128)
+    rig.kill("donor2")
+    parent = Actor(rig, "parent", "fill 1", attach="at-once")
+    assert parent.ask("child 50") == "ENOMEM"
+    rig.revive("donor2")
+    parent.do("child 4")  # Moving the parent's own copies makes room for two at most.
 
 
 def test_a_donor_that_was_down_is_asked_before_a_fork_is_refused(make_rig):
