@@ -26,6 +26,13 @@ struct ReplyTimes {
   RoughDuration unread{};   // In a worker's socket.
 };
 
+// A spell in which no page was written back, because that donor did not answer.
+struct WriteStall {
+  DonorIndex donor = 0;
+  Instant since{};
+  Instant until{};
+};
+
 // How long a run's threads have waited for each thing. Safe for any thread.
 class RunWaits {
  public:
@@ -47,9 +54,16 @@ class RunWaits {
     add(WaitFor::worker, take(reply.unread));
     const Duration before_asking = take(std::min(asked, mapped) - wanted);
     add(WaitFor::link, before_asking + take(reply.on_link));
-    add(WaitFor::donor, left);
-    const std::lock_guard lock(mutex_);
-    by_donor_[donor] += left;
+    add_for_donor(donor, left);
+  }
+
+  // A fault was kept for want of a free frame. None can come free during a stall, so that part is its
+  // donor's.
+  void add_frame_wait(Instant since, Instant until, const WriteStall& stall) {
+    const Duration stalled =
+        std::max(std::min(until, stall.until) - std::max(since, stall.since), Duration{});
+    add(WaitFor::frame, until - since - stalled);
+    if (stalled > Duration{}) add_for_donor(stall.donor, stalled);
   }
 
   [[nodiscard]] Duration of(WaitFor what) const { return Duration(by_cause_[static_cast<size_t>(what)]); }
@@ -59,6 +73,12 @@ class RunWaits {
   }
 
  private:
+  void add_for_donor(DonorIndex donor, Duration time) {
+    add(WaitFor::donor, time);
+    const std::lock_guard lock(mutex_);
+    by_donor_[donor] += time;
+  }
+
   std::array<std::atomic<Duration::rep>, kWaitNames.size()> by_cause_{};
   mutable SpinningMutex mutex_;
   ByDonor by_donor_;

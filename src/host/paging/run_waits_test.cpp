@@ -23,5 +23,14 @@ TEST(RunWaits, BlamesNoDonorForReadAhead) {
   EXPECT_EQ(waits.of(WaitFor::donor), 0ms);
 }
 
+TEST(RunWaits, BlamesADonorForTheWaitForAFrameWhileItHoldsUpWrites) {
+  RunWaits waits;
+  waits.add_frame_wait(kWanted, kWanted + 10ms, {.donor = 7, .since = kWanted + 3ms, .until = kNever});
+  waits.add_frame_wait(kWanted + 20ms, kWanted + 21ms,
+                       {.donor = 7, .since = kWanted, .until = kWanted + 10ms});
+  EXPECT_EQ(waits.of(WaitFor::frame), 4ms);
+  EXPECT_EQ(waits.by_donor().at(7), 7ms);
+}
+
 }  // namespace
 }  // namespace farfence::host

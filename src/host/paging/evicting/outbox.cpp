@@ -146,6 +146,7 @@ bool Outbox::overtaken(const Slot& slot, const Copies& missing) const {
 }
 
 Instant Outbox::review(Instant now) {
+  if (acknowledged_ || slot_of_.empty()) last_stall_.until = std::min(last_stall_.until, now);
   if (std::exchange(acknowledged_, false)) waiting_since_ = now;
   if (std::exchange(map_revision_, context_.map.revision()) != map_revision_) {
     while (!blocked_.empty()) enqueue(*blocked_.begin(), now);
@@ -176,6 +177,8 @@ Instant Outbox::review(Instant now) {
     if (!overtaken(slots_[slot], unheard)) {
       if (!overdue) break;
       for (const Copy& copy : unheard) context_.fleet.note_unanswered(copy.donor(), slots_[slot].sendings);
+      if (!unheard.empty() && last_stall_.until != kNever)
+        last_stall_ = {unheard.front().donor(), std::max(slots_[slot].sent_at, waiting_since_), kNever};
       goes_first = !std::exchange(timed_out, true);
     }
     enqueue(slot, now);

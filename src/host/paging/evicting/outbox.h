@@ -57,6 +57,8 @@ class Outbox {
   // Nothing has been acknowledged for a while, or nothing can be.
   [[nodiscard]] bool stalled(Instant now) const;
   [[nodiscard]] bool short_of_replicas() const { return !blocked_.empty(); }
+  // It begins with the sending of a page that times out, and ends when any has been stored.
+  [[nodiscard]] const WriteStall& last_stall() const { return last_stall_; }
 
  private:
   struct Acknowledgement {
@@ -152,6 +154,7 @@ class Outbox {
   Instant redirect_at_ = kNever;
   Instant waiting_since_{};  // For any page in flight to be acknowledged.
   bool acknowledged_ = false;
+  WriteStall last_stall_;
   Duration round_trip_{};
 };
 

@@ -41,14 +41,14 @@ bool may_pass_fork(const Context& context, const Fault& fault) {
 void Faults::serve_plain(FaultList& faults, Errands& errands, Instant now) {
   const auto served = [&](const Fault& report) {
     const std::optional<Fault> fault = make_sense_of(report);
-    return !fault || (try_plain(*fault, errands, now) && count_kept(*fault, now));
+    return !fault || (try_plain(*fault, errands, now) && count_kept(*fault, {}, now));
   };
   faults.erase(std::ranges::remove_if(faults, served).begin(), faults.end());
 }
 
 // A fault is kept for want of a free frame, or while eviction has its page or the lock.
-bool Faults::count_kept(const Fault& served, Instant now) {
-  context_.run.waits.add(WaitFor::frame, served.kept_until(now));
+bool Faults::count_kept(const Fault& served, const WriteStall& stall, Instant now) {
+  context_.run.waits.add_frame_wait(now - served.kept_until(now), now, stall);
   return true;
 }
 
@@ -82,7 +82,7 @@ Instant Faults::serve(FaultList& faults, Errands& errands, Instant now) {
   const uint64_t admitted = context_.table.held();
   const auto served = [&](const Fault& report) {
     const std::optional<Fault> fault = make_sense_of(report);
-    return !fault || (try_serve(*fault, now) && count_kept(*fault, now));
+    return !fault || (try_serve(*fault, now) && count_kept(*fault, outbox_.last_stall(), now));
   };
   std::erase_if(waiting_,
                 [&](const Waiting& fault) { return fault.nudged && now - fault.since > kLifeOfGuess; });

@@ -53,7 +53,7 @@ class Faults {
     Instant since;
   };
 
-  bool count_kept(const Fault& served, Instant now);  // Always true.
+  bool count_kept(const Fault& served, const WriteStall& stall, Instant now);  // Always true.
   bool try_plain(const Fault& fault, Errands& errands, Instant now);
   // Each returns false if the fault must wait.
   bool try_serve(const Fault& fault, Instant now);
