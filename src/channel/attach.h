@@ -71,6 +71,12 @@ struct RunSpec {
   }
 };
 
+// Where a run is, as its launcher says. Only for people. Both are empty outside a container.
+struct Container {
+  Name name;
+  FixedText<128> pod;  // NAMESPACE/NAME
+};
+
 enum class Purpose : uint32_t { open_run = 1, attach, adopt, refused_exec, inherit };
 
 struct Hello {
@@ -82,7 +88,8 @@ struct Hello {
   Features features = 0;  // The library's.
   Release release;
   FixedText<320> reason;  // refused_exec
-  Spare<384> spare{};
+  Container container;    // open_run
+  Spare<192> spare{};
 };
 
 struct Ready {

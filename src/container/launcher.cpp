@@ -19,6 +19,7 @@ client::LaunchFailure launch(const std::vector<std::string>& words) {
     return client::launch_beside(*invitation, {words.begin() + 2, words.end()});
   if (!invitation || words.size() <= 4 || words[0] != kStart)
     return {"only farfence-runc starts this program"};
+  invitation->hello.container = {Name::from(words[1]), decltype(channel::Container::pod)::from(words[2])};
   return client::launch(*invitation, {words.begin() + 4, words.end()});
 }
 

@@ -9,14 +9,8 @@ import tempfile
 from pathlib import Path
 
 from local_cluster import BUILD, CACHE, MiB, execute
-from rig import Rig
 
 RUNC = BUILD / "bin" / "farfence-runc"
-
-
-class RigWithFolderForSocket(Rig):
-    def socket(self, host=0):
-        return self.memory / "sockets" / f"host{host}.sock"
 
 
 def make_image(root, *programs):

@@ -16,7 +16,7 @@ def current():
 
 def test_released_layouts_have_only_grown(current):
     release = layouts.release_of()
-    if f"## {release} (not yet released)" not in (ROOT / "CHANGELOG.md").read_text():
+    if "## Unreleased" not in (ROOT / "CHANGELOG.md").read_text():
         record = layouts.RECORDS / f"{release}.json"
         assert record.exists() and json.loads(record.read_text()) == current, "run tests/system/layouts.py"
     for record in layouts.RECORDS.glob("*.json"):

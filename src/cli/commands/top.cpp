@@ -92,11 +92,17 @@ std::vector<Json> local_memory_of_runs(Fleet& fleet, const std::vector<Node>& ho
   return runs;
 }
 
+std::string name_and_place(const Json& row) {
+  if (!row.contains("container")) return row.at("name");
+  return fmt::format("{} in {}{}", text_of(row, "name"), row.contains("pod") ? text_of(row, "pod") + "/" : "",
+                     text_of(row, "container"));
+}
+
 void print_runs(const std::vector<Json>& runs) {
   Table table({"HOST", "RUN", "PROCESSES", "UNPAGED", "LOCAL"}, 2);
   for (const Json& run : runs) {
-    table.add({run.at("host"), run.at("name"), run.at("processes").dump(), run.at("unpaged_processes").dump(),
-               size_of(run, "local_bytes")});
+    table.add({run.at("host"), name_and_place(run), run.at("processes").dump(),
+               run.at("unpaged_processes").dump(), size_of(run, "local_bytes")});
   }
   table.print();
 }
@@ -123,7 +129,7 @@ void print_frame(std::vector<Json> rows, std::vector<Json> runs, const Sample& s
       return seconds == 0 ? "-"
                           : format_duration(std::chrono::round<std::chrono::microseconds>(1s * seconds));
     };
-    table.add({row.at("host"), row.at("name"), text_of(row, "class"), row.at("pid").dump(),
+    table.add({row.at("host"), name_and_place(row), text_of(row, "class"), row.at("pid").dump(),
                size_of(row, "reserved_bytes"), size_of(row, "quota_bytes"), size_of(row, "resident_bytes"),
                size_of(row, "committed_bytes"), whole("faults_per_second"),
                whole("write_protect_faults_per_second"), whole("misses_per_second"), time("miss_p50_seconds"),

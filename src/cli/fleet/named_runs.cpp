@@ -35,7 +35,9 @@ void NamedRuns::rename_others(Json& report) {
     host["others_unmet_bytes"] = unmet_bytes_of_others(host, named);
     for (const char* list : {"partitions", "ended"}) {
       for (Json& partition : host.at(list)) {
-        if (!named.contains(partition.at("name"))) partition["name"] = kOthers;
+        if (named.contains(partition.at("name"))) continue;
+        partition["name"] = kOthers;
+        partition.erase("container");
       }
     }
   }

@@ -294,6 +294,7 @@ Json Commands::status(const Json& request) const {
     const Run& run = *process->origin().run;
     Json& entry = status["partitions"].emplace_back(describe(report));
     entry["name"] = runs_.spec_of(run).name.view();
+    name_container(entry, run);
     entry["copies"] = process->origin().replicas->record.copies();
     entry["donor_sets"] = report.extents_by_donors.size();
     entry["pid"] = process->pid();

@@ -5,6 +5,12 @@
 
 namespace farfence::host {
 
+void name_container(admin::Json& report, const Run& run) {
+  const auto& [name, pod] = run.record.container;
+  if (!name.view().empty()) report["container"] = name.view();
+  if (!pod.view().empty()) report["pod"] = pod.view();
+}
+
 admin::Json describe_local_memory(const Runs& runs, const Processes& processes) {
   std::map<int, std::shared_ptr<ServedProcess>> paged;
   RunMembers known;
@@ -37,6 +43,7 @@ admin::Json describe_local_memory(const Runs& runs, const Processes& processes) 
                       {"processes", sum.processes},
                       {"unpaged_processes", sum.unpaged},
                       {"local_bytes", sum.bytes}});
+    name_container(listed.back(), *run);
   }
   return {{"runs", std::move(listed)}};
 }

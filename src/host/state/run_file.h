@@ -26,7 +26,8 @@ struct RunRecord {
   channel::RunSpec spec;          // What it has been granted, with the host's defaults of that time.
   bool has_standing = false;      // It has the configured reservation of its name, in place of the spec's.
   bool is_named_service = false;  // Its name has, or once had, a configured reservation.
-  channel::Spare<206> spare{};
+  channel::Container container;
+  channel::Spare<14> spare{};
   // What it asked for, if a configured reservation has made it do with less of its own. Otherwise zero.
   uint64_t asked_reserve_bytes = 0;
   uint64_t asked_room_bytes = 0;

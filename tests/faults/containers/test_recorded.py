@@ -2,16 +2,13 @@
 
 import random
 
-import pytest
-
-from engines import RigWithFolderForSocket, Runc, annotations_of, make_image
+from engines import Runc, annotations_of, make_image
 from local_cluster import MiB
 from record import CLIENTS, Recorder
 
 
-@pytest.mark.usefixtures("own_network")
-def test_forks_and_first_writes_go_on_while_both_daemons_are_killed(make_cluster, tmp_path):
-    rig = make_cluster(RigWithFolderForSocket, donors=4)
+def test_forks_and_first_writes_go_on_while_both_daemons_are_killed(make_rig, tmp_path):
+    rig = make_rig(donors=4)
     image = make_image(tmp_path / "image", CLIENTS / "recorder_plain")
     with Runc(rig) as runc:
         def in_a_container(argv, **_):

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from engines import Podman, RigWithFolderForSocket, Runc, annotations_of, make_image
+from engines import Podman, Runc, annotations_of, make_image
 from local_cluster import BUILD, MiB, execute
 
 PROGRAMS = BUILD / "tests" / "programs"
@@ -16,8 +16,8 @@ NOBODY = 65534
 
 
 @pytest.fixture
-def cluster(own_network, make_cluster):
-    return make_cluster(RigWithFolderForSocket, user_reserve_limit="16M", reservations="named=24M@daemon")
+def cluster(make_rig):
+    return make_rig(user_reserve_limit="16M", reservations="named=24M@daemon")
 
 
 @pytest.fixture(scope="module")
@@ -73,6 +73,19 @@ def test_a_program_outgrows_its_container_and_outlives_the_daemon(cluster, runc,
     [partition] = cluster.wait_for(lambda status: len(status["hosts"][0]["partitions"]) == 1)["hosts"][0]["partitions"]
     assert (partition["name"], partition["reserved_bytes"]) == ("graph", 16 * MiB)
     assert partition["committed_bytes"] >= 96 * MiB
+    finish(sweeper)
+
+
+def test_top_and_the_metrics_name_the_container_and_its_pod(cluster, runc, image):
+    of_kubernetes = {f"io.kubernetes.cri.{key}": value for key, value in
+                     [("sandbox-namespace", "analytics"), ("sandbox-name", "graph-0"), ("container-name", "store")]}
+    sweeper = await_ready(runc.start(image, ["sweeper", 16], annotations_of(name="graph") | of_kubernetes))
+    cluster.restart("host0")
+    ask(sweeper, "sweep")
+    cluster.await_health()
+    assert cluster.cli("top", "--interval", "10ms").stdout.count("graph in analytics/graph-0/store") == 2
+    assert ('farfence_partition_container_processes{host="host0",partition="graph",workload_container="store",'
+            'workload_pod="analytics/graph-0"} 1') in cluster.cli("metrics", "--once").stdout
     finish(sweeper)
 
 

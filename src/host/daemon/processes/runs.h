@@ -18,7 +18,7 @@ namespace farfence::host {
 
 // One `farfence run`, or one library user's attachment. It ends with the last reference to it.
 struct Run {
-  // These two are under the lock of Runs, but the record's token, owner and founder never change.
+  // These two are under the lock of Runs, but the record's token, owner, founder and container never change.
   RunRecord record;
   std::set<ProcessId> holders;
 
