@@ -55,6 +55,8 @@ for constant in wanted("variables"):
 formats, layouts = layouts, {}
 for type_name in "farfence::client::ProcessState", "farfence::client::Attachment":
     shape_of(gdb.lookup_type(type_name))
+# A format may grow inside the attachment as it may anywhere, and the member that holds it has its size.
+layouts = {name: layout for name, layout in layouts.items() if name not in formats}
 symbols = gdb.execute("info variables farfence_process_", to_string=True)
 print(json.dumps({**formats, "attachment": zlib.crc32(json.dumps(layouts, sort_keys=True).encode()),
                   "attachment's suffix": int(re.search(r"::farfence_process_(\d+)", symbols)[1])}))
