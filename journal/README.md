@@ -138,6 +138,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 
 | Entry | Decision |
 |---|---|
+| [donors-keys](donors-keys.md) | An admission key signs each donor's key, and all but pages' messages are encrypted |
 | [donor-store](donor-store.md) | The store is one file on tmpfs |
 | [owned-memory](owned-memory.md) | A donor owns its whole size, in huge pages |
 | [donor-threads](donor-threads.md) | A donor's readers follow the load, and send from the store |

@@ -19,4 +19,4 @@ The file is read for each command. Commands are rare, and that leaves no reload 
 - A node keeps each command's reply under its caller and id, so that a repeat runs nothing twice. Ids began at 1, which was safe only while every caller was new. With a lasting key, a second command would have got the first one's reply. They now begin at random.
 - `forget` tells many nodes, and calls it no failure if some miss it. So it first checks every node's list, from their status, and changes nothing unless all have its key.
 
-**Limit.** Whoever has the cluster key can still join as a donor, and somebody on the path can relay one listener's traffic to another ([the protocol](../docs/protocol.md#what-is-protected)). Neither lets them make up a command.
+**Limit.** Whoever had the cluster key could still join as a donor, until [donors had keys too](donors-keys.md). Somebody on the path can relay one listener's traffic to another ([the protocol](../docs/protocol.md#what-is-protected)). Neither lets anybody make up a command.

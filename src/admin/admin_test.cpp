@@ -101,6 +101,30 @@ TEST(Admin, OnlyAnOperatorWhoIsListedJustThenChangesAnything) {
   EXPECT_EQ(runs, 4);
 }
 
+TEST(Admin, WhereDonorsAreCheckedANodeIsBelievedOnlyAsTheHostWhoseKeyItHas) {
+  const net::ClusterKeys keys;
+  keys.replace({{kKey}, {{signer_of(Key{9})}}});
+  const auto own = random_value<Key>();
+  const auto start = [&](Address address, const Key& key) {
+    const auto claim = [](const Json& request) { return request.at("claim"); };
+    return Service::start({.cluster_keys = kKey, .address = address, .identity_key = key}, "", claim).value();
+  };
+  auto service = start({net::kLoopbackIp, 0}, own);
+  const Address address = service->address();
+  Client asker = Client::create(keys, net::kLoopbackIp).value();
+  const auto believes = [&](const char* command, const char* role, const Key& key) {
+    const Json claim{{"role", role}, {"identity", net::identity_of(public_key_of(key))}};
+    return asker.ask(address, {{"command", command}, {"claim", claim}}, kEndless).has_value();
+  };
+  EXPECT_FALSE(believes("status", "donor", own));
+  EXPECT_FALSE(believes("status", "host", kOperator));
+  EXPECT_TRUE(believes("status", "host", own));
+  EXPECT_TRUE(believes("at-risk", "host", own));
+  service.reset();
+  service = start(address, random_value<Key>());
+  EXPECT_FALSE(believes("at-risk", "host", own));
+}
+
 TEST(Admin, AChangeIsMadeOnceAndNeverAfterALaterOne) {
   ChangeOrder order;
   const Instant now = Instant() + 1h;
@@ -112,9 +136,8 @@ TEST(Admin, AChangeIsMadeOnceAndNeverAfterALaterOne) {
   EXPECT_TRUE(order.refuse(4, late, now));
   EXPECT_TRUE(order.refuse(6, stamped(5), now + 1min));
 
-  const Json unstamped = Json::object();
-  for (uint64_t id = 100; id < 200; ++id) EXPECT_FALSE(order.refuse(id, unstamped, now));
-  EXPECT_TRUE(order.refuse(100, unstamped, now));
+  for (uint64_t id = 100; id < 200; ++id) EXPECT_FALSE(order.refuse(id, stamped(0), now));
+  EXPECT_TRUE(order.refuse(100, stamped(0), now).value_or(Json()).contains("error"));
 }
 
 TEST(Admin, OperatorsWhoOvertakeEachOtherAreAllObeyedOnce) {

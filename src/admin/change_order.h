@@ -19,11 +19,9 @@ class ChangeOrder {
     if (std::ranges::count(made_, id) != 0)
       return error("that command was carried out, and its reply is gone");
     now = std::max(now, last_change_ + 1ns);
-    if (request.contains("stamp")) {  // Commands of 0.6.0 have none.
-      const Instant stamp{Duration(request["stamp"].get<Duration::rep>())};
-      if (stamp <= last_change_ || stamp < now - kLifeOfStamp || stamp > now)
-        return Json{{"fresh_stamp", now.time_since_epoch().count()}};
-    }
+    const Instant stamp{Duration(request.at("stamp").get<Duration::rep>())};
+    if (stamp <= last_change_ || stamp < now - kLifeOfStamp || stamp > now)
+      return Json{{"fresh_stamp", now.time_since_epoch().count()}};
     last_change_ = now;
     if (made_.size() == kRemembered) made_.pop_front();
     made_.push_back(id);

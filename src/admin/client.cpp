@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "admin/operators.h"
+#include "net/address.h"
 #include "net/waiter.h"
 #include "wire/codec.h"
 #include "wire/messages.h"
@@ -56,7 +57,7 @@ class Exchange {
     return next_send_;
   }
 
-  void on_reply(const wire::Header& header, wire::Reader reader, Instant now) {
+  void on_reply(const net::Reply& reply, const wire::Header& header, wire::Reader reader, Instant now) {
     if (outcome_) return;
     waited_ = {};
     if (header.status == wire::Status::working) {
@@ -67,10 +68,12 @@ class Exchange {
     const auto* slice = reader.take<Slice>();
     if (header.status != wire::Status::ok || slice == nullptr || slice->total > kMaxReplyBytes) {
       finish(fail("it did not understand the request"));
-    } else if (slice->total != total_ && !text_.empty()) {
+    } else if ((slice->total != total_ || reply.listener != author_) && !text_.empty()) {
       text_.clear();  // The node restarted, or dropped the reply, between two slices.
     } else if (slice->offset == text_.size()) {
       total_ = slice->total;
+      author_ = reply.listener;
+      admitted_ = reply.admitted;
       text_.append(reinterpret_cast<const char*>(reader.rest().data()), reader.rest().size());
       next_send_ = now;
       if (text_.size() >= total_) finish(parse_reply(text_));
@@ -78,6 +81,8 @@ class Exchange {
   }
 
   [[nodiscard]] Address node() const { return node_; }
+  [[nodiscard]] const Key& author() const { return author_; }
+  [[nodiscard]] bool is_from_admitted() const { return admitted_; }
   Result<Json> take_outcome() { return std::move(outcome_).value_or(fail("no answer")); }
 
  private:
@@ -98,14 +103,16 @@ class Exchange {
   Duration retry_ = kFirstRetry;
   std::string text_;
   size_t total_ = 0;
+  Key author_{};  // Of the text.
+  bool admitted_ = false;
   std::optional<Result<Json>> outcome_;
 };
 
 }  // namespace
 
 Result<Client> Client::create(const net::ClusterKeys& cluster_keys, Ip bind_ip, const Key& operator_key) {
-  auto caller =
-      net::Caller::create({.cluster_keys = cluster_keys, .identity_key = operator_key, .bind_ip = bind_ip});
+  auto caller = net::Caller::create(
+      {.cluster_keys = cluster_keys, .identity_key = operator_key, .bind_ip = bind_ip, .calls_hosts = true});
   FARFENCE_TRY(caller);
   auto port = (*caller)->open_port();
   FARFENCE_TRY(port);
@@ -156,7 +163,7 @@ std::vector<Result<Json>> Client::exchange(std::span<const Question> questions, 
       const auto* header = reader.take<wire::Header>();
       if (header == nullptr || header->id - first_id >= exchanges.size()) continue;
       Exchange& exchange = exchanges[header->id - first_id];
-      if (exchange.node() == reply->from) exchange.on_reply(*header, reader, clock_now());
+      if (exchange.node() == reply->from) exchange.on_reply(*reply, *header, reader, clock_now());
     }
     const Instant now = clock_now();
     Instant wake = kNever;
@@ -170,10 +177,25 @@ std::vector<Result<Json>> Client::exchange(std::span<const Question> questions, 
   std::vector<Result<Json>> outcomes;
   outcomes.reserve(exchanges.size());
   for (Exchange& exchange : exchanges) {
-    outcomes.push_back(exchange.take_outcome().map_error(
+    const Question& question = questions[outcomes.size()];
+    Result<Json>& outcome = outcomes.emplace_back(exchange.take_outcome().map_error(
         [&](const std::string& cause) { return caller_->problem(exchange.node()).value_or(cause); }));
+    if (!outcome || exchange.is_from_admitted()) continue;
+    if (const Result<> host = check_host(question, exchange.author(), *outcome); !host)
+      outcome = fail("{}", host.error());
   }
   return outcomes;
+}
+
+Result<> Client::check_host(const Question& question, const Key& author, const Json& reply) {
+  if (question.request.at("command") == "status") {
+    if (reply.value("role", Json()) != "host") return fail("{}", net::kNotAdmitted);
+    if (reply.value("identity", Json()) != net::identity_of(author))
+      return fail("what answers there does not have the key of the host that it claims to be");
+    hosts_[question.node] = author;
+  }
+  if (hosts_[question.node] != author) return fail("another node has begun to answer there");
+  return {};
 }
 
 }  // namespace farfence::admin

@@ -1,6 +1,7 @@
 // The operator's side of the operators' protocol.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <span>
 #include <vector>
@@ -11,6 +12,9 @@
 namespace farfence::admin {
 
 // Used by one thread at a time.
+//
+// In a fleet that checks its donors, it believes only an admitted donor, or a host that has proved the
+// identity which its status gives. So ask a host for its status first.
 class Client {
  public:
   static constexpr Duration kPatience = 1500ms;     // How long a node may stay silent.
@@ -36,11 +40,14 @@ class Client {
   Client(std::unique_ptr<net::Caller> caller, std::unique_ptr<net::CallerPort> port)
       : caller_(std::move(caller)), port_(std::move(port)) {}
 
+  Result<> check_host(const Question& question, const Key& author, const Json& reply);
+
   std::vector<Result<Json>> exchange(std::span<const Question> questions, Duration patience,
                                      Duration longest);
 
   std::unique_ptr<net::Caller> caller_;
   std::unique_ptr<net::CallerPort> port_;
+  std::map<Address, Key> hosts_;                 // The key that last gave a status there.
   uint64_t next_id_ = random_value<uint64_t>();  // An operator's earlier commands had the same key.
 };
 

@@ -116,6 +116,12 @@ Json Server::describe_keys() {
   if (!operators) status["operators_error"] = operators.error();
   if (const auto read = reread_cluster_keys_(); !read) status["cluster_keys_error"] = read.error();
   status["cluster_keys"] = cluster_keys_.fingerprints();
+  const net::HeldKey key = cluster_keys_.held().front();
+  status["trust"] = key->trust.summary();
+  if (const Certificate& own = key->credential.certificate; own != Certificate()) {
+    status["donor_key"] = fingerprint_of(own.donor);
+    status["admitted_by"] = fingerprint_of(own.admitter);
+  }
   return status;
 }
 

@@ -52,6 +52,7 @@ add_executable(farfence_cli
   commands/start_checks.cpp
   commands/status.cpp
   commands/top.cpp
+  commands/trust.cpp
   commands/up_down.cpp
   main.cpp
   web_page.cpp)

@@ -24,6 +24,7 @@ std::vector<Command> all_commands() {
           doctor_command(),     metrics_command(),
           host_command(),       donor_command(),
           keygen_command(),     key_command(),
+          admit_command(),      trust_command(),
           bench_command()};
 }
 

@@ -1,13 +1,12 @@
-// Keys on disk: 64 hexadecimal digits each. No error message shows any of a file's contents.
+// Keys on disk, in hexadecimal digits. No error message shows any of a file's contents.
 #pragma once
 
 #include <filesystem>
-#include <span>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
-#include "crypto/page_seal.h"
+#include "crypto/donor_key.h"
 
 namespace farfence {
 
@@ -18,13 +17,29 @@ Result<Key> create_key_file(const std::filesystem::path& path);
 // White space and a byte order mark are ignored.
 Result<Key> read_key_file(const std::filesystem::path& path);
 
-// Likewise, for a file that may have a second key. The first is the preferred one.
-Result<std::vector<Key>> read_cluster_keys(const std::filesystem::path& path);
+// The trust is in the same file as the cluster key, so that no node can have the one without the other:
+//
+//   revoked: 0123abcd
+//   trusts: 0123...cdef
+//   0123...cdef
+struct ClusterKeyFile {
+  std::vector<Key> keys;  // One or two. The first is the preferred one.
+  Trust trust;
 
-// Replaces the file in one step. It keeps its owner and its mode, and a link to it stays a link.
-Result<> rewrite_key_file(const std::filesystem::path& path, std::span<const Key> keys);
+  // With a new key. It trusts the admission key beside it, which is made too if there is none.
+  static Result<> create(const std::filesystem::path& path);
+  static Result<ClusterKeyFile> read(const std::filesystem::path& path);
+  // Replaces the file in one step. It keeps its owner and its mode, and a link to it stays a link.
+  [[nodiscard]] Result<> rewrite(const std::filesystem::path& path) const;
+};
 
-// Names a key without giving it away.
-std::string fingerprint_of(const Key& key);
+inline std::filesystem::path admission_key_beside(std::filesystem::path cluster_key) {
+  return cluster_key.replace_filename("admission.key");
+}
+
+// The one line of its file.
+std::string text_of(const DonorKey& key);
+Result<> create_donor_key_file(const std::filesystem::path& path, const DonorKey& key);
+Result<DonorKey> read_donor_key_file(const std::filesystem::path& path);
 
 }  // namespace farfence

@@ -42,6 +42,9 @@ Json status(const Donor& donor, Instant now) {
                        {"address", net::to_string(address)},
                        {"reason", wire::why_host_is_refused(cause)}});
   }
+  Json refused_donors = Json::array();
+  for (const RefusedHosts::Entry& other : donor.refused_donors().list(now))
+    refused_donors.push_back({{"name", other.name.view()}, {"address", net::to_string(other.address)}});
   return {{"name", donor.config().name.view()},
           {"role", "donor"},
           {"release", kRelease},
@@ -63,6 +66,7 @@ Json status(const Donor& donor, Instant now) {
           {"members", donor.config().members->to_json()},
           {"members_error", donor.config().members->trouble()},
           {"refused_hosts", std::move(refused)},
+          {"refused_donors", std::move(refused_donors)},
           {"syncs_pending", report.syncs_pending},
           {"saturated_seconds",
            {{"urgent", donor.services_readers.seconds()}, {"urgent-batch", donor.batch_readers.seconds()}}},

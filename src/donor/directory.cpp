@@ -70,7 +70,8 @@ std::vector<Directory::Entry> Directory::entries() const {
 
 void Directory::on_introduction(Address address) {
   const std::lock_guard lock(mutex_);
-  find_or_add(address);
+  // Anybody with the cluster key can be a host, and must not crowd donors out.
+  if (peers_.size() < kMaxDonors / 2) find_or_add(address);
 }
 
 uint64_t Directory::describe_self(wire::DonorRow row, Instant now) {

@@ -127,15 +127,18 @@ Status Donor::serve(Exchange& exchange) {
     const bool joined = store_.joined(exchange.request.caller, exchange.header.stamp);
     return joined ? (this->*serve_kind)(exchange) : Status::not_joined;
   };
+  const auto if_admitted = [&](Status (Donor::*serve_kind)(Exchange&)) {
+    return exchange.request.lacks_admission ? Status::not_admitted : (this->*serve_kind)(exchange);
+  };
   switch (exchange.header.kind) {
     case Kind::heartbeat:
       return serve_heartbeat(exchange);
     case Kind::read:
       return serve_read(exchange);
     case Kind::survey:
-      return serve_survey(exchange);
+      return if_admitted(&Donor::serve_survey);
     case Kind::offer:
-      return serve_offer(exchange);
+      return if_admitted(&Donor::serve_offer);
     case Kind::trial:
       return serve_trial(exchange);
     case Kind::grant:
@@ -180,6 +183,10 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
     if (beat->extents != wire::kNotCounted) reservations_.note(caller, exchange.header.id, beat->reserved);
     directory_.on_introduction(beat->other_donor);
   } else if (beat->role == wire::Role::donor) {
+    if (exchange.request.lacks_admission) {
+      refused_donors_.note(caller, {beat->name, address, Status::not_admitted}, exchange.now);
+      return Status::not_admitted;
+    }
     if (directory_.had_another_store(address, beat->identity)) demand_.note_loss_of_store(exchange.now);
     directory_.on_heartbeat({address, beat->name}, beat->row_version, exchange.now);
   } else {
@@ -297,6 +304,7 @@ Status Donor::serve_read(Exchange& exchange) {
   const CallerId& caller = exchange.request.caller;
   exchange.pace = exchange.rest.take<wire::Pace>();
   const bool is_pull = read->ticket != 0;
+  if (is_pull && exchange.request.lacks_admission) return Status::not_admitted;
   if (is_pull) exchange.generation = store_.generation(read->owner);
   if (!is_pull && !store_.joined(caller, exchange.header.stamp)) return Status::not_joined;
 

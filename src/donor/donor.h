@@ -82,6 +82,7 @@ class Donor {
   [[nodiscard]] Store& store() const { return store_; }
   [[nodiscard]] DonorReport report() const;
   [[nodiscard]] const RefusedHosts& refused_hosts() const { return refused_hosts_; }
+  [[nodiscard]] const RefusedHosts& refused_donors() const { return refused_donors_; }
   // False if it has copies here, and this donor has not yet listened for it in vain for long enough.
   bool forget_host(const CallerId& id, Instant now);
   // In bytes a second, each way.
@@ -134,6 +135,7 @@ class Donor {
   Sightings sightings_;
   Listening listening_;
   RefusedHosts refused_hosts_;
+  RefusedHosts refused_donors_;
   Demand demand_;
   Reservations reservations_{store_};
   HostProgress progress_;

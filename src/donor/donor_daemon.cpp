@@ -85,10 +85,11 @@ Result<> serve(const DonorOptions& options, Store& store, int port, int stop_fd,
                                                .urgent_sockets = Readers::most_threads(Traffic::urgent),
                                                .batch_sockets = Readers::most_threads(Traffic::batch),
                                                .bound_socket = port,
-                                               .keeper = &histories});
+                                               .keeper = &histories,
+                                               .identity_key = options.identity_key});
   FARFENCE_TRY(listener);
   const auto caller =
-      net::Caller::create({options.cluster_keys, random_value<Key>(), options.listen.ip, link, gauge});
+      net::Caller::create({options.cluster_keys, options.identity_key, options.listen.ip, link, gauge});
   FARFENCE_TRY(caller);
 
   const Address address = (*listener)->address();

@@ -18,6 +18,7 @@ struct DonorOptions {
   std::string name;
   std::string failure_domain;
   net::ClusterKeys cluster_keys;
+  Key identity_key{};  // For its handshakes, and new at each start. Its donor's key vouches for it.
   Address listen;
   std::vector<Address> seeds;
   std::vector<net::SeedName> seed_names;

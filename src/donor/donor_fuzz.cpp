@@ -61,7 +61,9 @@ class Session : Sender, Responder {
   void request() {
     const Bytes message = mangle(make_request());
     const size_t before = replies_;
-    donor_->handle({{static_cast<uint8_t>(small(1))}, {}, message}, Traffic::bulk, now_, *this);
+    net::Request request{{static_cast<uint8_t>(small(1))}, {}, message};
+    request.lacks_admission = small(7) == 1;
+    donor_->handle(request, Traffic::bulk, now_, *this);
     wire::Reader reader(message);
     FARFENCE_CHECK(replies_ == before + reader.take<wire::Header>(1).size());
     FARFENCE_CHECK(store_->committed_extents() <= kCapacity);

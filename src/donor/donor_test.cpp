@@ -13,6 +13,20 @@ TEST_F(DonorTest, OnlyTheJoinedIncarnationIsServed) {
   EXPECT_EQ(header_of(ask(0, Kind::read, 0, wire::Read{})).status, Status::not_joined);
 }
 
+TEST_F(DonorTest, ACallerThatIsNotAdmittedCanBeOnlyAHost) {
+  lacks_admission = true;
+  fill(0, 1, 0, 1);
+  EXPECT_EQ(read(0, 1, 0).version, 1);
+  const wire::Absentee host{.id = caller};
+  const wire::Heartbeat beat{.listens_at = address_of(9), .role = wire::Role::donor};
+  for (const Message& answer :
+       {ask(0, Kind::heartbeat, 0, beat), ask(0, Kind::survey, 1, host, kTicket),
+        ask(0, Kind::offer, 0, host, wire::Offer{.ticket = kTicket, .wants_rescue = 1}),
+        ask(0, Kind::read, 1, wire::Read{.owner = caller, .ticket = kTicket}, PageItem{.copy = 1})})
+    EXPECT_EQ(header_of(answer).status, Status::not_admitted);
+  EXPECT_TRUE(nodes[0]->donor.report().donors.empty());
+}
+
 // Plays several daemons, which heartbeat to every donor.
 class BootsTest : public DonorTest {
  protected:

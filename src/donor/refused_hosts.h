@@ -8,7 +8,7 @@
 
 namespace farfence::donor {
 
-// The host daemons that keep calling, and are not let in. Nothing else would tell an operator of them. Safe
+// The daemons that keep calling, and are not let in. Nothing else would tell an operator of them. Safe
 // for any thread.
 class RefusedHosts {
  public:

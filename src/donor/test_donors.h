@@ -117,8 +117,9 @@ class DonorTest : public testing::Test {
     wire::Writer writer;
     writer.put(wire::Header{.kind = kind, .count = count, .id = ++last_id, .stamp = incarnation});
     (writer.put(parts), ...);
-    nodes[node]->donor.handle({caller, {.to = {1, kHostPort}}, writer.bytes()}, Traffic::bulk, now,
-                              *nodes[node]);
+    net::Request request{caller, {.to = {1, kHostPort}}, writer.bytes()};
+    request.lacks_admission = lacks_admission;
+    nodes[node]->donor.handle(request, Traffic::bulk, now, *nodes[node]);
     return std::exchange(replies, {}).at(0);
   }
 
@@ -167,6 +168,7 @@ class DonorTest : public testing::Test {
   double loss = 0;
   Dice dice{1};
   CallerId caller{kHostPort};
+  bool lacks_admission = false;
   uint64_t incarnation = 1;
   uint64_t last_id = 0;
   std::vector<Message> replies;

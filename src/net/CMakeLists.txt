@@ -4,7 +4,7 @@ add_library(farfence_net STATIC
 target_link_libraries(farfence_net PUBLIC farfence_crypto absl::flat_hash_map)
 
 farfence_unit_test(net_test
-  SOURCES address_test.cpp cluster_keys_test.cpp injected_link_test.cpp path_mtu_test.cpp rate_finder_test.cpp
+  SOURCES address_test.cpp admission_test.cpp cluster_keys_test.cpp injected_link_test.cpp path_mtu_test.cpp rate_finder_test.cpp
           mark_finder_test.cpp security_test.cpp session_table_test.cpp steering_test.cpp
           flows_test.cpp history_test.cpp reassembly_test.cpp transport_test.cpp waiter_test.cpp
   LIBRARIES farfence_net)

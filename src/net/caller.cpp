@@ -28,7 +28,8 @@ constexpr Duration kProbeAfter = 3ms;
 
 bool is_for_a_caller(Purpose purpose) {
   return purpose == Purpose::reply || purpose == Purpose::sealed_reply || purpose == Purpose::path_echo ||
-         purpose == Purpose::ping_echo || purpose == Purpose::out_of_step;
+         purpose == Purpose::ping_echo || purpose == Purpose::out_of_step ||
+         purpose == Purpose::encrypted_reply;
 }
 
 struct WaitingRequest {
@@ -72,7 +73,8 @@ struct Seat {
 class UdpCaller final : public Caller {
  public:
   explicit UdpCaller(const Options& options)
-      : keys_{options.cluster_keys, options.identity_key, public_key_of(options.identity_key)},
+      : keys_{options.cluster_keys, options.identity_key, public_key_of(options.identity_key),
+              options.calls_hosts},
         bind_ip_(options.bind_ip),
         link_(options.link),
         gauge_(options.gauge),
@@ -205,11 +207,13 @@ class UdpCallerPort final : public CallerPort, Gate {
 
   std::optional<Reply> receive() override {
     while (const std::optional<Delivery> got = next_delivery()) {
-      if (traffic_of(got->lane) == Traffic::control) return Reply{got->from, got->message};
-      const Duration transit(static_cast<int32_t>(stamp_of(got->arrived) - got->stamp_ns));
-      const Duration queued = traffic_of(got->lane) == Traffic::bulk ? measure(*got, transit) : Duration{};
-      if (got->purpose != Purpose::ping_echo)
-        return Reply{got->from, got->message, got->arrived, transit, queued};
+      Reply reply{
+          .from = got->from, .message = got->message, .listener = got->sender, .admitted = got->admitted};
+      if (traffic_of(got->lane) == Traffic::control) return reply;
+      reply.arrived = got->arrived;
+      reply.transit = Duration(static_cast<int32_t>(stamp_of(got->arrived) - got->stamp_ns));
+      if (traffic_of(got->lane) == Traffic::bulk) reply.queued = measure(*got, reply.transit);
+      if (got->purpose != Purpose::ping_echo) return reply;
     }
     if (chase_at_ != kNever && clock_now() >= chase_at_) chase_silent_listeners();
     return std::nullopt;
@@ -424,7 +428,7 @@ class UdpCallerPort final : public CallerPort, Gate {
     const Envelope& envelope = last.envelope;
     ReplayWindow& window = screened_->lanes[traffic_of(envelope.lane)].received;
     const uint64_t highest = window.highest();
-    if (!screened_->session->verify(last, inbox_.socket().address().port, message) ||
+    if (!screened_->session->open(last, inbox_.socket().address().port, message) ||
         !window.admit(envelope.counter)) {
       return std::nullopt;
     }
@@ -449,7 +453,8 @@ class UdpCallerPort final : public CallerPort, Gate {
       session.transits.losses.on_message(envelope.counter, highest);
     screened_->missed.on_reply();
     screened_->probe_at = kNever;
-    return Delivery{message, screened_->listener, envelope.token, envelope.lane};
+    return Delivery{message,       screened_->listener, envelope.token,
+                    envelope.lane, session.listener,    session.admitted};
   }
 
   UdpCaller& caller_;

@@ -33,6 +33,8 @@ struct Reply {
   std::optional<Instant> arrived;  // By the kernel's clock, unless it is control traffic.
   Duration transit{};              // Likewise: how long it and its request were on their way.
   Duration queued{};               // Bulk only: the part of that which the path's queues took.
+  Key listener{};                  // Its public key, whose private half it has proved.
+  bool admitted = false;           // Whether it may act as a donor.
 };
 
 // For one thread at a time. No call blocks. Any call may replace what is behind `fd`; see flows.h.
@@ -58,6 +60,7 @@ class Caller {
     // proved that this process has run before, or runs elsewhere too.
     std::function<void(Address listener)> on_other_run;
     HistoryBook* book = nullptr;  // Without one, the histories end with this caller.
+    bool calls_hosts = false;  // Otherwise it opens no session with a listener that may not act as a donor.
   };
 
   static Result<std::unique_ptr<Caller>> create(const Options& options);

@@ -7,23 +7,24 @@
 #include <mutex>
 #include <utility>
 
-#include "crypto/key_file.h"
 #include "net/every_second.h"
 
 namespace farfence::net {
 
 struct ClusterKeys::Shared {
   std::filesystem::path file;
-  bool can_reread = false;  // A pipe gives its key only once.
-  std::mutex rereading;     // So that no earlier reading replaces a later one. No handshake waits for it.
+  bool can_reread = false;           // A pipe gives its key only once.
+  std::filesystem::path donor_file;  // Empty unless this is a donor.
+  Key handshake_key{};
+  std::mutex rereading;  // So that no earlier reading replaces a later one. No handshake waits for it.
   std::mutex mutex;
   std::vector<std::shared_ptr<ClusterKey>> keys;
 };
 
-ClusterKeys::ClusterKeys(const Key& only) : shared_(std::make_shared<Shared>()) { replace({&only, 1}); }
+ClusterKeys::ClusterKeys(const Key& only) : shared_(std::make_shared<Shared>()) { replace({{only}}); }
 
 Result<ClusterKeys> ClusterKeys::read(const std::filesystem::path& file) {
-  return read_cluster_keys(file).map([&](const std::vector<Key>& found) {
+  return ClusterKeyFile::read(file).map([&](const ClusterKeyFile& found) {
     ClusterKeys keys;
     keys.replace(found);
     std::error_code gone;
@@ -31,6 +32,25 @@ Result<ClusterKeys> ClusterKeys::read(const std::filesystem::path& file) {
     keys.shared_->can_reread = std::filesystem::is_regular_file(file, gone);
     return keys;
   });
+}
+
+Result<> ClusterKeys::add_donor_key(const std::filesystem::path& file, const Key& identity_key) const {
+  shared_->donor_file = file;
+  shared_->handshake_key = public_key_of(identity_key);
+  ClusterKeyFile present{.trust = trust()};
+  for (const HeldKey& one : held()) present.keys.push_back(one->key);
+  return read_credential(present.trust).map([&](const Credential& own) { replace(present, own); });
+}
+
+Result<Credential> ClusterKeys::read_credential(const Trust& trust) const {
+  const std::filesystem::path& file = shared_->donor_file;
+  if (std::error_code absent; file.empty() || (trust.takes_any_donor() && !exists(file, absent)))
+    return held().front()->credential;
+  const auto key = read_donor_key_file(file);
+  FARFENCE_TRY(key);
+  if (const Result<> admitted = trust.check(key->certificate); !admitted)
+    return fail("the key in {} is not admitted: {}", file.string(), admitted.error());
+  return key->credential_for(shared_->handshake_key);
 }
 
 const std::filesystem::path& ClusterKeys::file() const { return shared_->file; }
@@ -46,32 +66,49 @@ std::vector<std::string> ClusterKeys::fingerprints() const {
   return texts;
 }
 
-void ClusterKeys::replace(std::span<const Key> keys) const {
+void ClusterKeys::replace(const ClusterKeyFile& file, const Credential& credential) const {
   const std::scoped_lock lock(shared_->mutex);
   auto earlier = std::exchange(shared_->keys, {});
-  for (const Key& key : keys) {
-    const auto kept = std::ranges::find(earlier, key, &ClusterKey::key);
-    shared_->keys.push_back(kept != earlier.end() ? *kept : std::make_shared<ClusterKey>());
-    if (kept == earlier.end()) shared_->keys.back()->key = key;
+  for (const Key& key : file.keys) {
+    const auto kept = std::ranges::find_if(earlier, [&](const auto& one) {
+      return one->key == key && one->trust == file.trust && one->credential == credential;
+    });
+    shared_->keys.push_back(
+        kept != earlier.end() ? *kept : std::make_shared<ClusterKey>(key, file.trust, credential));
   }
-  for (const auto& one : earlier) one->removed = std::ranges::count(keys, one->key) == 0;
+  for (const auto& one : earlier) one->removed = std::ranges::count(shared_->keys, one) == 0;
 }
 
 Result<> ClusterKeys::reread() const {
   if (!shared_->can_reread) return {};
   const std::scoped_lock lock(shared_->rereading);
-  return read_cluster_keys(shared_->file).map([&](const std::vector<Key>& found) { replace(found); });
+  const auto found = ClusterKeyFile::read(shared_->file);
+  FARFENCE_TRY(found);
+  if (found->trust.takes_any_donor() && !trust().takes_any_donor())
+    return fail("{} trusts no admission key, so it would let any donor in", shared_->file.string());
+  const auto credential = read_credential(found->trust);
+  replace(*found, credential.value_or(held().front()->credential));
+  FARFENCE_TRY(credential);
+  return {};
+}
+
+std::string ClusterKeys::summary() const {
+  const HeldKey first = held().front();
+  std::string text = fmt::format("{}{}", fmt::join(fingerprints(), " and "), first->trust.summary());
+  if (first->credential != Credential())
+    text += "; this donor's key is " + fingerprint_of(first->credential.certificate.donor);
+  return text;
 }
 
 std::jthread ClusterKeys::follow() const {
   return every_second(
-      [keys = *this, logged = fingerprints(), failure = std::string()](const std::stop_token&) mutable {
+      [keys = *this, logged = summary(), failure = std::string()](const std::stop_token&) mutable {
         const Result<> outcome = keys.reread();
         if (const std::string cause = outcome ? "" : outcome.error();
             std::exchange(failure, cause) != cause && !outcome)
           spdlog::error("{}; the cluster keys stay as they were", cause);
-        if (const auto now = keys.fingerprints(); std::exchange(logged, now) != now)
-          spdlog::info("the cluster keys are now {}", fmt::join(now, " and "));
+        if (const auto now = keys.summary(); std::exchange(logged, now) != now)
+          spdlog::info("the cluster keys are now {}", now);
       });
 }
 

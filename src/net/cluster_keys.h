@@ -1,23 +1,29 @@
-// The cluster keys that a node accepts: one, or two while they rotate. Copies share them, and are safe for
-// any thread.
+// The cluster keys that a node accepts (one, or two while they rotate), the donors that it trusts, and its
+// own proof if it is one. Copies share them, and are safe for any thread.
 #pragma once
 
 #include <atomic>
 #include <filesystem>
 #include <memory>
 #include <optional>
-#include <span>
 #include <string>
 #include <thread>
 #include <vector>
 
 #include "base/result.h"
-#include "crypto/page_seal.h"
+#include "crypto/key_file.h"
 
 namespace farfence::net {
 
+// Said of a listener.
+inline constexpr std::string_view kNotAdmitted = "it shows no donor's key that is admitted here";
+
+// All that a handshake depends on. It is replaced if any of that changes, so no session has to be judged
+// again.
 struct ClusterKey {
   Key key{};
+  Trust trust;
+  Credential credential;
   std::atomic<bool> removed = false;  // That ends every session which was made under it.
 };
 using HeldKey = std::shared_ptr<const ClusterKey>;
@@ -26,20 +32,29 @@ class ClusterKeys {
  public:
   ClusterKeys(const Key& only = {});
   static Result<ClusterKeys> read(const std::filesystem::path& file);
+  // For a donor, before it shares these keys. From now on its handshakes show that the key in that file
+  // vouches for `identity_key`. A fleet that takes any donor needs no such file.
+  Result<> add_donor_key(const std::filesystem::path& file, const Key& identity_key) const;
 
   [[nodiscard]] const std::filesystem::path& file() const;
   // The preferred one first.
   [[nodiscard]] std::vector<HeldKey> held() const;
   [[nodiscard]] std::vector<std::string> fingerprints() const;
-  void replace(std::span<const Key> keys) const;
+  [[nodiscard]] Trust trust() const { return held().front()->trust; }
+  void replace(const ClusterKeyFile& file, const Credential& credential = {}) const;
 
-  // Takes the keys that the file has now. If it cannot be read, or is broken, they stay as they are.
+  // Takes what the files have now. One that cannot be read, or is broken, changes nothing. Nor does one that
+  // would end the checking of donors, or have this donor shut out.
   Result<> reread() const;
-  // A thread that rereads the file every second, and logs each change.
+  // A thread that rereads the files every second, and logs each change.
   [[nodiscard]] std::jthread follow() const;
 
  private:
   struct Shared;
+
+  [[nodiscard]] Result<Credential> read_credential(const Trust& trust) const;
+  [[nodiscard]] std::string summary() const;
+
   std::shared_ptr<Shared> shared_;
 };
 

@@ -16,7 +16,7 @@ constexpr Key kNew{2};
 
 ClusterKeys holding(const std::vector<Key>& keys) {
   const ClusterKeys held;
-  held.replace(keys);
+  held.replace({keys});
   return held;
 }
 
@@ -51,7 +51,7 @@ TEST(ClusterKeys, AListenerEndsTheSessionsOfARemovedKeyAndNoOthers) {
   TestCaller both({}, holding({kOld, kNew}));
   for (TestCaller* client : {&only_old, &only_new, &both}) ASSERT_TRUE(is_served(*client, server));
 
-  keys.replace({&kNew, 1});
+  keys.replace({{kNew}});
   EXPECT_TRUE(only_new.call(server, make_message(8)));  // At the first try.
   EXPECT_FALSE(is_served(only_old, server));
   EXPECT_TRUE(is_served(both, server));
@@ -65,7 +65,7 @@ TEST(ClusterKeys, ACallerTakesNoReplyUnderARemovedKey) {
   client.port->send(server.address(), Traffic::urgent, make_message(8), {});
   server.serve();
 
-  keys.replace({&kNew, 1});
+  keys.replace({{kNew}});
   EXPECT_FALSE(is_served(client, server));
   EXPECT_EQ(server.heard.size(), 2);
 }

@@ -13,6 +13,11 @@ namespace {
 void examine_signed(Piece piece) {
   static const auto key = random_value<Key>();
   static SessionTable table(key, {});
+  static const Trust trust{{signer_of(random_value<Key>())}};
+  const auto body = wire::resized<Handshake>(piece.bytes);
+  Credential claimed = body.callers_credential;
+  claimed.certificate.admitter = *trust.admitters.begin();
+  FARFENCE_CHECK(!trust.admits(body.caller, claimed));
   piece.envelope.tag = handshake_tag(key, piece.envelope, piece.bytes);
   const HandshakeDatagram answer = table.answer(piece, 1, {});
   FARFENCE_CHECK(answer.envelope.purpose != Purpose::welcome &&
@@ -33,7 +38,7 @@ void examine(std::span<std::byte> received) {
     FARFENCE_CHECK(answer.envelope.purpose == Purpose::wrong_key &&
                    answer.bytes().size() == kLeastEnvelopeBytes);
     if (piece->envelope.version == kProtocolVersion && reassembly.add(*piece, {}, whole)) {
-      FARFENCE_CHECK(!session.verify(*piece, 1, {whole->data(), piece->envelope.message_bytes}));
+      FARFENCE_CHECK(!session.open(*piece, 1, {whole->data(), piece->envelope.message_bytes}));
     }
     examine_signed(*piece);
     piece->envelope.token = peer.next_step().envelope.token;

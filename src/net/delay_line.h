@@ -16,8 +16,9 @@ struct Delivery {
   Address from;
   uint64_t session = 0;
   uint16_t lane = 0;
-  CallerId caller{};  // Requests only.
-  Instant due{};      // While it is held: when it leaves its present stage.
+  CallerId sender{};      // The public key of the session's other end,
+  bool admitted = false;  // and whether that may act as a donor.
+  Instant due{};          // While it is held: when it leaves its present stage.
   Purpose purpose{};
   // Bulk only.
   Instant arrived{};  // Off the link, however much later a thread took it.

@@ -39,7 +39,16 @@ enum class Purpose : uint8_t {
   ping_echo,  // Marked if the ping says so.
   // See history.h.
   out_of_step,  // A bare envelope in place of a reply, with the latest step that the listener has taken.
+  // As request, narrow_request and reply, between two ends that have wire::kEncryption.
+  encrypted_request,
+  encrypted_narrow_request,
+  encrypted_reply,
+  too_old,  // A refusal: the caller lacks a feature that the listener requires.
 };
+
+constexpr bool is_encrypted(Purpose purpose) {
+  return purpose >= Purpose::encrypted_request && purpose <= Purpose::encrypted_reply;
+}
 
 // A request's place in its caller's history.
 struct Step {

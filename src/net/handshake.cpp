@@ -12,6 +12,11 @@ Tag derive_tag(const Key& key, std::string_view purpose, std::initializer_list<B
   return tag;
 }
 
+bool is_recent_enough(const wire::Announcement& other_end, const Trust& trust) {
+  const wire::Features required = wire::kVeiledTags | (trust.takes_any_donor() ? 0 : wire::kEncryption);
+  return (other_end.features & required) == required;
+}
+
 std::vector<std::byte> HandshakeDatagram::bytes() const {
   std::vector<std::byte> joined(kLeastEnvelopeBytes + envelope.piece_bytes);
   std::memcpy(joined.data(), &envelope, kLeastEnvelopeBytes);

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "crypto/donor_key.h"
 #include "net/envelope.h"
 #include "wire/features.h"
 
@@ -30,7 +31,13 @@ struct Handshake {
   Tag confirmation{};
   // hello: the same in all sessions whose steps go on from each other. Zero if they have none.
   uint64_t history = 0;
+  Credential callers_credential;    // hello
+  Credential listeners_credential;  // challenge
 };
+
+// Whether that end has every feature that this one insists on. Once donors are checked, no node is of a
+// release that could not encrypt.
+bool is_recent_enough(const wire::Announcement& other_end, const Trust& trust);
 
 inline Bytes known_part_of(const Handshake& body) { return bytes_of(body).first(body.known_bytes); }
 

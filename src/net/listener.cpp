@@ -41,8 +41,12 @@ ListenersPorts ports_with(const UdpSocket& bulk) {
   return ports;
 }
 
+bool is_narrow(Purpose purpose) {
+  return purpose == Purpose::narrow_request || purpose == Purpose::encrypted_narrow_request;
+}
+
 bool is_from_a_caller(Purpose purpose) {
-  return purpose == Purpose::request || purpose == Purpose::narrow_request ||
+  return purpose == Purpose::request || purpose == Purpose::encrypted_request || is_narrow(purpose) ||
          purpose == Purpose::path_probe || purpose == Purpose::ping;
 }
 
@@ -64,7 +68,8 @@ class UdpListenerPort final : public ListenerPort, Gate {
     std::optional<Delivery> got;
     while ((got = inbox_.receive(*this)) && got->purpose == Purpose::ping) echo(*got);
     if (!got) return std::nullopt;
-    Request request{got->caller, {got->session, got->lane, got->from}, got->message};
+    Request request{got->sender, {got->session, got->lane, got->from}, got->message};
+    request.lacks_admission = !got->admitted;
     ListenerSession* session = find(got->session);
     if (session == nullptr) return request;
     request.features = session->other_end().shared_features();
@@ -133,7 +138,7 @@ class UdpListenerPort final : public ListenerPort, Gate {
 
   std::optional<Delivery> admit(const Piece& last, Bytes message, Address from) override {
     const Envelope& envelope = last.envelope;
-    if (!screened_->verify(last, from.port, message) || envelope.purpose == Purpose::rehearsal)
+    if (!screened_->open(last, from.port, message) || envelope.purpose == Purpose::rehearsal)
       return std::nullopt;
     ListenerSession::Lane& lane = lane_in(*screened_, envelope.lane);
     const uint64_t highest = lane.requests.highest();
@@ -147,10 +152,10 @@ class UdpListenerPort final : public ListenerPort, Gate {
       return std::nullopt;
     }
     std::atomic<bool>& narrow = screened_->path.narrow;
-    if (const bool wanted = envelope.purpose == Purpose::narrow_request;
+    if (const bool wanted = is_narrow(envelope.purpose);
         narrow != wanted && envelope.purpose != Purpose::ping)
       narrow = wanted;
-    return Delivery{message, from, envelope.token, envelope.lane, screened_->caller};
+    return Delivery{message, from, envelope.token, envelope.lane, screened_->caller, screened_->admitted};
   }
 
   // Only the caller can tell a repeat from another run's request, so it is told of either.
@@ -203,7 +208,7 @@ class UdpListener final : public Listener {
  public:
   UdpListener(const Options& options, UdpSocket control, UdpSocket bulk)
       : bulk_(std::move(bulk), Traffic::bulk),
-        table_(options.cluster_keys, ports_with(bulk_.socket), options.keeper),
+        table_(options.cluster_keys, ports_with(bulk_.socket), options.keeper, options.identity_key),
         link_(options.link),
         gauge_(options.gauge) {
     at_address_.emplace_back(std::move(control), Traffic::control);

@@ -28,9 +28,10 @@ struct ReturnPath {
 struct Request {
   CallerId caller{};
   ReturnPath path;
-  Bytes message;                // Aligned to 8 bytes. Valid until the next receive.
-  double path_rate = INFINITY;  // In bytes a second: what the way to the caller has been found to carry.
-  wire::Features features = 0;  // That both ends have.
+  Bytes message;                 // Aligned to 8 bytes. Valid until the next receive.
+  double path_rate = INFINITY;   // In bytes a second: what the way to the caller has been found to carry.
+  wire::Features features = 0;   // That both ends have.
+  bool lacks_admission = false;  // Its caller may not act as a donor.
 };
 
 // Sends replies, each being `head` followed by `payload`.
@@ -68,6 +69,7 @@ class Listener {
     uint32_t batch_sockets = 0;
     int bound_socket = -1;  // One that has the address already.
     HistoryKeeper* keeper = nullptr;
+    Key identity_key = random_value<Key>();  // Private. Callers see its public half.
   };
 
   static Result<std::unique_ptr<Listener>> create(const Options& options);

@@ -6,6 +6,7 @@
 
 #include "net/address.h"
 #include "net/reassembly.h"
+#include "wire/header.h"
 
 namespace farfence::net {
 namespace {
@@ -100,6 +101,29 @@ bool adapt(Path& path, Sent refusal, const UdpSocket& socket, Address to) {
   return true;
 }
 
+void send_adapting(const UdpSocket& socket, const Envelope& envelope, const Outbound& message, Path& path) {
+  constexpr int kTries = 3;  // The size may be refused, and then the segments.
+  for (int tries = 0; tries < kTries; ++tries) {
+    const Sent sent = send_pieces(socket, envelope, message, path);
+    if (sent == Sent::yes || !adapt(path, sent, socket, message.to)) return;
+  }
+}
+
+// Pages are encrypted already, and nothing that goes with them has a name in it.
+bool moves_pages(const Outbound& message) {
+  const Traffic traffic = traffic_of(message.lane);
+  if (traffic != Traffic::bulk) return traffic != Traffic::control;
+  const wire::Kind kind = wire::header_of(message.head).kind;
+  return kind == wire::Kind::read || kind == wire::Kind::write || kind == wire::Kind::trial;
+}
+
+Purpose purpose_to_send(const Outbound& message, const Session& session) {
+  if (moves_pages(message) || !session.encrypts()) return message.purpose;
+  if (message.purpose == Purpose::request) return Purpose::encrypted_request;
+  if (message.purpose == Purpose::narrow_request) return Purpose::encrypted_narrow_request;
+  return message.purpose == Purpose::reply ? Purpose::encrypted_reply : message.purpose;
+}
+
 }  // namespace
 
 Outbound echo_of(const Delivery& ping, uint64_t counter) {
@@ -132,7 +156,7 @@ void transmit(const UdpSocket& socket, InjectedLink* link, Session& session, con
                   kMaxMessageBytes);
     return;
   }
-  Envelope envelope{.purpose = message.purpose,
+  Envelope envelope{.purpose = purpose_to_send(message, session),
                     .lane = message.lane,
                     .message_bytes = static_cast<uint16_t>(size),
                     .token = session.id(),
@@ -149,12 +173,13 @@ void transmit(const UdpSocket& socket, InjectedLink* link, Session& session, con
   }
   envelope.tag =
       session.tag(envelope, added_part_of(envelope), message.callers_port, message.head, message.payload);
+  if (!is_encrypted(envelope.purpose)) return send_adapting(socket, envelope, message, session.path);
 
-  constexpr int kTries = 3;  // The size may be refused, and then the segments.
-  for (int tries = 0; tries < kTries; ++tries) {
-    const Sent sent = send_pieces(socket, envelope, message, session.path);
-    if (sent == Sent::yes || !adapt(session.path, sent, socket, message.to)) return;
-  }
+  std::vector<std::byte> whole(size);
+  std::ranges::copy(message.payload, std::ranges::copy(message.head, whole.begin()).out);
+  session.encrypt(envelope.tag, whole);
+  send_adapting(socket, envelope, {.to = message.to, .purpose = envelope.purpose, .head = whole},
+                session.path);
 }
 
 }  // namespace farfence::net

@@ -23,15 +23,19 @@ HandshakeDatagram Peer::next_step() {
   if (!offer_) {
     const std::vector<HeldKey> held = keys_.cluster.held();
     key_ = falls_back_ ? held.back() : held.front();
-    return sign_handshake(key_->key, Purpose::hello, token_,
-                          {.caller = keys_.id,
-                           .session = session_ ? session_->id() : 0,
-                           .callers_announcement = wire::Announcement::own(),
-                           .history = history_ ? history_->id : 0});
+    return sign_handshake(key_->key, Purpose::hello, token_, hello());
   }
   Handshake proof = offer_->challenge;
   proof.confirmation = offer_->secrets.proof;
   return sign_handshake(key_->key, Purpose::proof, token_, proof);
+}
+
+Handshake Peer::hello() const {
+  return {.caller = keys_.id,
+          .session = session_ ? session_->id() : 0,
+          .callers_announcement = wire::Announcement::own(),
+          .history = history_ ? history_->id : 0,
+          .callers_credential = key_->credential};
 }
 
 bool Peer::advance(const Piece& answer) {
@@ -67,6 +71,16 @@ bool Peer::on_wrong_key() {
 }
 
 bool Peer::on_challenge(const Handshake& challenge) {
+  if (!is_recent_enough(challenge.listeners_announcement, key_->trust)) {
+    problem_ = fmt::format("it runs release {}, which is too old for this fleet; see docs/upgrading.md",
+                           challenge.listeners_announcement.release.view());
+    return false;
+  }
+  // Anybody with the cluster key could have changed the hello on its way.
+  if (const Handshake sent = hello();
+      challenge.history != sent.history ||
+      challenge.callers_announcement.features != sent.callers_announcement.features)
+    return false;
   problem_.reset();
   if (session_ && session_->id() == challenge.session) {
     start_afresh();
@@ -74,14 +88,19 @@ bool Peer::on_challenge(const Handshake& challenge) {
   }
   if (session_) std::exchange(session_, nullptr)->lost = true;
   if (offer_) return true;
+  const bool admitted = key_->trust.admits(challenge.listener, challenge.listeners_credential);
+  if (!admitted && !keys_.calls_hosts) {
+    problem_ = kNotAdmitted;
+    return false;
+  }
   const auto secrets = agree_on_secrets(key_->key, keys_.identity, challenge.listener, token_, challenge);
-  if (secrets) offer_ = Offer{challenge, *secrets};
+  if (secrets) offer_ = Offer{challenge, *secrets, admitted};
   return offer_.has_value();
 }
 
 void Peer::on_welcome(const Handshake& welcome) {
   if (!offer_ || !same_tag(welcome.confirmation, offer_->secrets.welcome)) return;
-  session_ = std::make_shared<CallerSession>(offer_->challenge, offer_->secrets, key_);
+  session_ = std::make_shared<CallerSession>(offer_->challenge, offer_->secrets, key_, offer_->admitted);
   problem_.reset();
   start_afresh();
 }

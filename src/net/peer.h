@@ -19,16 +19,22 @@ struct CallerKeys {
   ClusterKeys cluster;
   Key identity{};
   CallerId id{};
+  bool calls_hosts = false;
 };
 
 struct CallerSession : Session {
-  CallerSession(const Handshake& challenge, const SessionSecrets& secrets, HeldKey made_under)
+  CallerSession(const Handshake& challenge, const SessionSecrets& secrets, HeldKey made_under,
+                bool is_admitted)
       : Session(challenge.session, secrets.from_caller, secrets.from_listener, std::move(made_under),
                 challenge.listeners_announcement),
+        listener(challenge.listener),
+        admitted(is_admitted),
         ports(challenge.ports) {}
 
   [[nodiscard]] bool is_over() const { return lost.load(std::memory_order_acquire) || key_is_removed(); }
 
+  const Key listener;
+  const bool admitted;  // As a donor.
   const ListenersPorts ports;
   std::atomic<bool> lost = false;  // By the listener.
   PathProbes probes;
@@ -59,8 +65,10 @@ class Peer {
   struct Offer {
     Handshake challenge;
     SessionSecrets secrets;
+    bool admitted = false;
   };
 
+  [[nodiscard]] Handshake hello() const;
   bool on_wrong_key();
   bool on_challenge(const Handshake& challenge);
   void on_welcome(const Handshake& welcome);

@@ -80,15 +80,48 @@ class ListenerSecurity : public testing::Test {
 };
 
 TEST_F(ListenerSecurity, NoBitOfARequestCanBeChanged) {
-  const Message genuine = request(make_message(40)).at(0);
-  for (size_t bit = 0; bit < 8 * genuine.size(); ++bit) {
-    Message altered = genuine;
-    altered[bit / 8] ^= std::byte{1} << bit % 8;
-    exchange(raw_, altered);
-    ASSERT_TRUE(server_.heard.empty()) << bit;
+  for (const Traffic traffic : {Traffic::urgent, Traffic::control}) {
+    const Message genuine = request(make_message(40), lane_of(0, traffic)).at(0);
+    for (size_t bit = 0; bit < 8 * genuine.size(); ++bit) {
+      Message altered = genuine;
+      altered[bit / 8] ^= std::byte{1} << bit % 8;
+      exchange(raw_, altered);
+      ASSERT_TRUE(server_.heard.empty()) << bit;
+    }
+    exchange(raw_, genuine);
+    EXPECT_EQ(std::exchange(server_.heard, {}).size(), 1U);
   }
-  exchange(raw_, genuine);
-  EXPECT_EQ(server_.heard.size(), 1U);
+}
+
+TEST_F(ListenerSecurity, AllButPagesAreEncryptedBothWays) {
+  const Message secret = make_message(40);
+  const auto shows = [&](const Message& datagram) { return !std::ranges::search(datagram, secret).empty(); };
+  for (const auto& [traffic, kind, is_plain] : {std::tuple(Traffic::control, wire::Kind::heartbeat, false),
+                                                std::tuple(Traffic::bulk, wire::Kind::survey, false),
+                                                std::tuple(Traffic::bulk, wire::Kind::write, true),
+                                                std::tuple(Traffic::urgent, wire::Kind::read, true)}) {
+    const Message message = joined({wire::Writer().put(wire::Header{.kind = kind}).bytes(), secret});
+    const Message sent = request(message, lane_of(0, traffic)).at(0);
+    const uint32_t port = peer_.session()->ports[traffic];
+    raw_.socket.send({kLoopbackIp, port != 0 ? port : server_.address().port}, sent);
+    ListenerPort& listening = traffic == Traffic::bulk ? *server_.bulk : *server_.urgent;
+    const Request heard = listening.receive().value();
+    EXPECT_TRUE(std::ranges::equal(heard.message, message));
+    listening.reply(heard.path, message, {});
+    EXPECT_EQ(shows(sent), is_plain);
+    EXPECT_EQ(shows(raw_.drain().at(0)), is_plain);
+  }
+}
+
+TEST_F(ListenerSecurity, ACloneThatRepeatsACounterRepeatsNoKeyStream) {
+  const auto key_stream_for = [&](const Message& message) {
+    counter_ = 0;
+    Message stream =
+        joined({Bytes(request(message, lane_of(0, Traffic::control)).at(0)).last(message.size())});
+    std::ranges::transform(stream, message, stream.begin(), std::bit_xor());
+    return stream;
+  };
+  EXPECT_NE(key_stream_for(make_message(40, 1)), key_stream_for(make_message(40, 2)));
 }
 
 TEST_F(ListenerSecurity, ARequestIsServedOnceEvenIfItsHandshakeIsRepeatedToo) {
@@ -192,7 +225,7 @@ TEST_F(ListenerSecurity, ALaterReleasesHandshakeOpensASessionWithTheFeaturesOfBo
   step.confirmation = secrets.proof;
   EXPECT_EQ(ask(Purpose::proof, step).confirmation, secrets.welcome);
 
-  CallerSession session(step, secrets, ClusterKeys().held().front());
+  CallerSession session(step, secrets, ClusterKeys().held().front(), /*is_admitted=*/true);
   const Outbound request{{}, Purpose::request, 0, 1, raw_.socket.address().port};
   raw_.socket.send(server_.address(), raw_.record(session, request).at(0));
   EXPECT_EQ(server_.urgent->receive().value().features, wire::kFeatures);

@@ -15,8 +15,10 @@ bool ListenerSession::admit(Lane& lane, uint64_t counter) {
   return true;
 }
 
-SessionTable::SessionTable(ClusterKeys cluster_keys, ListenersPorts ports, HistoryKeeper* keeper)
+SessionTable::SessionTable(ClusterKeys cluster_keys, ListenersPorts ports, HistoryKeeper* keeper,
+                           const Key& private_key)
     : cluster_keys_(std::move(cluster_keys)),
+      private_key_(private_key),
       public_key_(public_key_of(private_key_)),
       ports_(ports),
       keeper_(keeper) {}
@@ -26,6 +28,7 @@ HandshakeDatagram SessionTable::answer(const Piece& piece, Ip from_ip, Instant n
   for (const HeldKey& key : cluster_keys_.held()) {
     const std::optional<Handshake> body = verify_handshake(key->key, piece);
     if (!body) continue;
+    if (!is_recent_enough(body->callers_announcement, key->trust)) return refusal(Purpose::too_old, token);
     return piece.envelope.purpose == Purpose::proof ? on_proof(key, token, *body, from_ip, now)
                                                     : on_hello(key, token, *body, from_ip, now);
   }
@@ -46,6 +49,7 @@ HandshakeDatagram SessionTable::on_hello(const HeldKey& key, uint64_t token, con
   challenge.session = still_good ? hello.session : random_value<uint64_t>() | 1;
   challenge.listener = public_key_;
   challenge.listeners_announcement = wire::Announcement::own();
+  challenge.listeners_credential = key->credential;
   challenge.ports = ports_;
   challenge.issued_ns = Duration(now.time_since_epoch()).count();
   challenge.cookie = still_good ? Tag{} : cookie_for(token, challenge, ip);

@@ -18,10 +18,12 @@ namespace farfence::net {
 
 class ListenerSession : public Session {
  public:
-  ListenerSession(const Handshake& proof, const SessionSecrets& secrets, HeldKey made_under, Ip callers_ip)
-      : Session(proof.session, secrets.from_listener, secrets.from_caller, std::move(made_under),
+  ListenerSession(const Handshake& proof, const SessionSecrets& secrets, const HeldKey& made_under,
+                  Ip callers_ip)
+      : Session(proof.session, secrets.from_listener, secrets.from_caller, made_under,
                 proof.callers_announcement),
         caller(proof.caller),
+        admitted(made_under->trust.admits(proof.caller, proof.callers_credential)),
         ip(callers_ip),
         welcome(secrets.welcome) {}
 
@@ -39,6 +41,7 @@ class ListenerSession : public Session {
   bool take_used() { return used_.exchange(false); }
 
   const CallerId caller;
+  const bool admitted;  // As a donor.
   const Ip ip;
   const Tag welcome;
   PathRate path_rate;
@@ -60,7 +63,8 @@ class SessionTable {
   static constexpr Duration kIdleLife = 30s;
   static_assert(kIdleLife > kChallengeLife);
 
-  SessionTable(ClusterKeys cluster_keys, ListenersPorts ports, HistoryKeeper* keeper = nullptr);
+  SessionTable(ClusterKeys cluster_keys, ListenersPorts ports, HistoryKeeper* keeper = nullptr,
+               const Key& private_key = random_value<Key>());
 
   // Answers a hello or a proof. The answer is no longer than the question.
   HandshakeDatagram answer(const Piece& piece, Ip from_ip, Instant now);
@@ -81,7 +85,7 @@ class SessionTable {
   std::shared_ptr<HeardHistory> history_of(const CallerId& caller, uint64_t id);
 
   const ClusterKeys cluster_keys_;
-  const Key private_key_ = random_value<Key>();
+  const Key private_key_;
   const Key public_key_;
   const Key cookie_key_ = random_value<Key>();
   const ListenersPorts ports_;

@@ -81,7 +81,8 @@ TEST_F(Sessions, NoTwoMessagesShareAKeyAndANonce) {
 }
 
 TEST_F(Sessions, APublicKeyThatGivesNoSecretIsRefused) {
-  const HandshakeDatagram challenge = ask(sign_handshake(kTestClusterKey, Purpose::hello, 1, {}));
+  const HandshakeDatagram challenge = ask(sign_handshake(
+      kTestClusterKey, Purpose::hello, 1, {.callers_announcement = wire::Announcement::own()}));
   EXPECT_EQ(ask(sign_handshake(kTestClusterKey, Purpose::proof, 1, challenge.body)).envelope.purpose,
             Purpose::wrong_key);
 }

@@ -11,8 +11,9 @@ namespace farfence::wire {
 // One bit for each thing that a node may do only if the other end can too. No bit is ever used again.
 using Features = uint64_t;
 
-inline constexpr Features kVeiledTags = 1;          // See TagVeil.
-inline constexpr Features kFeatures = kVeiledTags;  // This release's.
+inline constexpr Features kVeiledTags = 1;                        // See TagVeil. Both ends must have it.
+inline constexpr Features kEncryption = 2;                        // Of messages. See net::Session.
+inline constexpr Features kFeatures = kVeiledTags | kEncryption;  // This release's.
 
 struct Announcement {
   Features features = 0;

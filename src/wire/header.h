@@ -34,6 +34,7 @@ enum class Status : uint8_t {
   other_home,     // heartbeat: a daemon of this boot may still run at another address.
   drain_unheard,  // grant: put off until the host has heard of every drain that the donor knows of.
   unknown_kind,   // The request is of a later release. Any status of a later release is a plain refusal.
+  not_admitted,   // Only a donor may ask that, and the caller has shown no donor's key that counts here.
 };
 
 constexpr std::string_view why_host_is_refused(Status status) {

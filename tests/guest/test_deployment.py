@@ -39,6 +39,7 @@ def shell(command, **how):
 def fleet():
     shell("apt-get install --yes ./dist/farfence_*.deb ./dist/farfence-dbgsym_*.ddeb; useradd analytics;"
           "mkdir -p /etc/farfence; farfence keygen /etc/farfence/cluster.key;"
+          "farfence admit - | install -m 600 /dev/stdin /etc/farfence/donor.key;"
           "farfence keygen --operator /etc/farfence/operator.key > /etc/farfence/operators")
     Path("/etc/farfence/farfence.toml").write_text(CONFIGURATION)
     Path("/usr/local/lib/holder.py").write_text(HOLDER)

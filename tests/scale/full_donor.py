@@ -21,7 +21,7 @@ from pathlib import Path
 sys.path[:0] = [str(Path(__file__).parents[1] / folder) for folder in ("system", "faults")]
 
 import store  # noqa: E402
-from local_cluster import FARFENCE, farfence, flags, wait_until  # noqa: E402
+from local_cluster import FARFENCE, farfence, flags, make_keys, wait_until  # noqa: E402
 
 xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
 xxh3.argtypes, xxh3.restype = (ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64), ctypes.c_uint64
@@ -48,7 +48,7 @@ def fill(file, copies, unbacked):
 
 class Donor:
     def __init__(self, directory, gib, unbacked):
-        farfence("keygen", directory / "key")
+        make_keys(directory)
         self.path = directory / "store"
         self.flags = flags(config="/dev/null", key_file=directory / "key", listen="127.0.0.1:0", size=f"{gib}G",
                            store=self.path, unbacked=unbacked)

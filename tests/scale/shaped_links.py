@@ -17,7 +17,7 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "system"))
 from crowd import Program, await_warm  # noqa: E402
-from local_cluster import FARFENCE, Cluster, execute, farfence, flags, wait_until  # noqa: E402
+from local_cluster import Cluster, FARFENCE, execute, farfence, flags, make_keys, wait_until  # noqa: E402
 
 CLONE_NEWNET = 0x40000000
 MARK = "0x50"  # DSCP 20.
@@ -38,7 +38,7 @@ class ShapedFleet(Cluster):
         self.hosts = [f"host{index}" for index in range(hosts)]
         self.ip = {node: f"10.0.0.{index + 1}" for index, node in enumerate(self.donors + self.hosts)}
         execute("ip link add switch up type bridge".split())
-        farfence("keygen", self.dir / "key")
+        make_keys(self.dir)
         for node in self.ip:
             self.plug_in(node)
             self.shape(node, rate)

@@ -91,9 +91,14 @@ def process_state(pid):
         return None
 
 
+KEY_FILES = {"key", "admission.key", "donor.key", "operator.key", "operators"}
+
+
 def make_keys(directory):
-    """The cluster's, as `key`, and an operator's where commands and nodes look for it."""
+    """The cluster's, as `key`. An operator's, and one for all donors, are where commands and nodes look for them."""
     farfence("keygen", f"{directory}/key")
+    if Path(directory, "admission.key").exists():  # 0.6.1 makes none.
+        farfence("admit", f"{directory}/donor.key", "--config=/dev/null", f"--key-file={directory}/key")
     Path(directory, "operators").write_text(farfence("keygen", "--operator", f"{directory}/operator.key").stdout)
 
 

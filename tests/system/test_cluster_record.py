@@ -89,7 +89,8 @@ def test_a_directory_that_was_moved_keeps_it(cluster, by_copying):
 
 
 def test_up_takes_no_other_clusters_answers_for_its_own(cluster, tmp_path):
-    shutil.copy(cluster.dir / "cluster.key", tmp_path)
+    for key in "cluster.key", "admission.key":
+        shutil.copy(cluster.dir / key, tmp_path)
     status = cluster.status()
     first = min(node["address"] for node in status["donors"] + status["hosts"])
     result = farfence("up", "--dir", tmp_path, "--listen", first, "--unbacked", check=False)

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import FARFENCE, ROOT, MiB, execute, farfence, make_keys, wait_until
+from local_cluster import FARFENCE, KEY_FILES, ROOT, MiB, execute, farfence, make_keys, wait_until
 
 VALID = 'seeds = ["127.0.0.1:7400"]\n[host]\ncache = "64 MiB"\n'
 
@@ -20,7 +20,7 @@ VALID = 'seeds = ["127.0.0.1:7400"]\n[host]\ncache = "64 MiB"\n'
 @pytest.fixture
 def tmp_path(tmp_path):
     """It has a key, and `memory` in it is on tmpfs."""
-    farfence("keygen", tmp_path / "key")
+    make_keys(tmp_path)
     with tempfile.TemporaryDirectory(dir="/dev/shm") as memory:
         (tmp_path / "memory").symlink_to(memory)
         yield tmp_path
@@ -39,7 +39,7 @@ def check(tmp_path, text, *words):
 def test_the_sample_is_valid_and_checking_it_changes_nothing(tmp_path, daemon):
     farfence(daemon, "--config", ROOT / "packaging/farfence.toml", "--check-config", "--unbacked", *PLACES[daemon],
              cwd=tmp_path)
-    assert sorted(os.listdir(tmp_path)) == ["key", "memory"] and not os.listdir(tmp_path / "memory")
+    assert set(os.listdir(tmp_path)) == KEY_FILES | {"memory"} and not os.listdir(tmp_path / "memory")
 
 
 @pytest.mark.parametrize("daemon, words, message", [

@@ -10,7 +10,7 @@ import pytest
 
 from cgroups import MemoryCgroup, made_or_skipped
 from holder import Holder
-from local_cluster import MiB, farfence
+from local_cluster import KEY_FILES, MiB, farfence, make_keys
 
 
 @pytest.fixture
@@ -23,7 +23,7 @@ def cgroup():
 @pytest.fixture
 def place():
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
-        farfence("keygen", f"{directory}/key")
+        make_keys(directory)
         yield Path(directory)
 
 
@@ -40,7 +40,7 @@ def refusal(place, role, *words, **how):
 def test_a_daemon_does_not_start_past_its_memory(cgroup, place, role, option):
     assert f"{option}: it needs 30" in refusal(place, role, option, "30T")
     assert f"{cgroup.path} allows 100 MiB" in refusal(place, role, option, "1G", preexec_fn=cgroup.enter)
-    assert os.listdir(place) == ["key"]
+    assert set(os.listdir(place)) == KEY_FILES
 
 
 def test_unbacked_nodes_do(make_cluster):

@@ -33,7 +33,7 @@ class FilledDonor {
     show_progress(fmt::format("filling {} from {} callers", format_size(bytes_), options.callers));
     const nlohmann::json donor = cluster_.status().at("donors").at(0);
     pid_ = donor.at("pid");
-    const Key key = must(read_key_file(cluster_.dir() / "cluster.key"));
+    const Key key = must(ClusterKeyFile::read(cluster_.dir() / "cluster.key")).keys.front();
     const Address address = must(net::parse_address(donor.at("address").get<std::string>()));
     for (unsigned index = 0; index < options.callers; ++index) {
       borrowers_.emplace_back(Borrower::Options{key,

@@ -58,6 +58,8 @@ Command host_command();
 Command donor_command();
 Command keygen_command();
 Command key_command();
+Command admit_command();
+Command trust_command();
 Command bench_command();
 
 }  // namespace farfence::cli

@@ -79,8 +79,15 @@ Result<int> be_daemon(const Invocation& call) {
 
 Result<int> make_key(const Invocation& call) {
   const std::string path = call.settings.get("FILE");
-  FARFENCE_TRY(call.settings.flag("operator") ? admin::create_operator_key(path).map(say)
-                                              : create_key_file(path).map([](const Key&) {}));
+  if (call.settings.flag("operator") && call.settings.flag("admission"))
+    return stop(kExitUsage, "give only one of --operator and --admission");
+  if (call.settings.flag("operator")) {
+    FARFENCE_TRY(admin::create_operator_key(path).map(say));
+  } else if (call.settings.flag("admission")) {
+    FARFENCE_TRY(create_key_file(path));
+  } else {
+    FARFENCE_TRY(ClusterKeyFile::create(path));
+  }
   return 0;
 }
 
@@ -99,9 +106,10 @@ Command donor_command() {
 Command keygen_command() {
   return {
       "keygen",
-      "Make a new cluster key, or an operator's",
+      "Make a new cluster key, with an admission.key beside it, or a key of another kind",
       {{"FILE", Type::path, "Where to write it", "", Form::operand},
-       {"operator", Type::flag, "Make an operator's key, and print its line for the nodes' operators-file"}},
+       {"operator", Type::flag, "Make an operator's key, and print its line for the nodes' operators-file"},
+       {"admission", Type::flag, "Make only an admission key, for a fleet that has its cluster key"}},
       make_key};
 }
 

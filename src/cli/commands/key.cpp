@@ -3,7 +3,7 @@
 
 #include "cli/commands/commands.h"
 #include "cli/fleet/fleet.h"
-#include "cli/fleet/unknowns.h"
+#include "cli/fleet/keys_behind.h"
 #include "crypto/key_file.h"
 
 namespace farfence::cli {
@@ -15,16 +15,11 @@ using Keys = std::vector<Key>;
 Result<> check_all_have(Fleet& fleet, const Key& key) {
   const Survey survey = fleet.survey(Freshness::recent);
   const std::string wanted = fingerprint_of(key);
-  std::vector<std::string> behind;
-  for (const std::vector<Node>* nodes : {&survey.hosts, &survey.donors}) {
-    for (const Node& node : *nodes) {
-      const Json& held = list_of(node, "cluster_keys");
-      if (std::find(held.begin(), held.end(), wanted) != held.end()) continue;
-      behind.push_back(node.status ? node.name : fmt::format("{} ({})", node.name, node.status.error()));
-    }
-  }
-  if (behind.empty() && !know_every_host(survey.donors))
-    behind.emplace_back("any node that the donors have yet to hear, having just started");
+  const auto behind = unready_nodes(survey, [&](const Node& node) {
+    const Json& held = list_of(node, "cluster_keys");
+    return std::find(held.begin(), held.end(), wanted) != held.end() ? std::nullopt
+                                                                     : std::optional(node.name);
+  });
   if (behind.empty()) return {};
   return fail("key {} has not reached {}; copy {} there first, or go on without them with --force", wanted,
               some_of(behind), fleet.key_file().string());
@@ -54,15 +49,17 @@ Result<int> key(const Invocation& call) {
   if (steps > 1) return stop(kExitUsage, "give only one of --add, --prefer and --remove");
   auto fleet = Fleet::open(settings);
   FARFENCE_TRY(fleet);
-  const auto keys = read_cluster_keys(fleet->key_file()).and_then([&](const Keys& present) -> Result<Keys> {
-    if (steps == 0) return present;
-    if (settings.flag("add")) return with_new_key(present);
-    return rearranged(present, settings, *fleet);
-  });
-  FARFENCE_TRY(keys);
-  if (steps == 1) FARFENCE_TRY(rewrite_key_file(fleet->key_file(), *keys));
-  for (const Key& one : *keys)
-    say(fmt::format("{} {}", fingerprint_of(one), one == keys->front() ? "preferred" : "accepted"));
+  auto file = ClusterKeyFile::read(fleet->key_file());
+  FARFENCE_TRY(file);
+  if (steps == 1) {
+    const auto keys =
+        settings.flag("add") ? with_new_key(file->keys) : rearranged(file->keys, settings, *fleet);
+    FARFENCE_TRY(keys);
+    file->keys = *keys;
+    FARFENCE_TRY(file->rewrite(fleet->key_file()));
+  }
+  for (const Key& one : file->keys)
+    say(fmt::format("{} {}", fingerprint_of(one), one == file->keys.front() ? "preferred" : "accepted"));
   return 0;
 }
 

@@ -185,6 +185,10 @@ Result<> prepare_start(const Settings& settings, host::HostOptions& options) {
 
 Result<> prepare_start(const Settings& settings, donor::DonorOptions& options) {
   FARFENCE_TRY(prepare_node(settings, options));
+  options.identity_key = random_value<Key>();
+  const fs::path donor_key = beside_cluster_key(settings, "donor-key", "donor.key");
+  if (const Result<> added = options.cluster_keys.add_donor_key(donor_key, options.identity_key); !added)
+    return settings.blame("donor-key", added.error() + "; make this donor a key with `farfence admit`");
   FARFENCE_TRY(check_backing(settings, "size", donor::memory_needed(options)));
   return of_option(settings, "store", donor::check_store(options));
 }

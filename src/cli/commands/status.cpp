@@ -189,6 +189,8 @@ Result<int> status(const Invocation& call) {
   say(absl::AsciiStrToUpper(text_of(report, "health")) + ": " + summary_of(survey, report));
   print_room(report);
   print_repairable_loss(report);
+  if (report.at("checks_donors") == false)
+    say("Whoever has the cluster key can act as a donor. `farfence trust --add` ends that.");
   print_problems(report);
   print_nodes(report);
   print_largest_runs(report);

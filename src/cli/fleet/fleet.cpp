@@ -175,6 +175,7 @@ Survey Fleet::survey(Freshness freshness) {
   std::ignore = keys_.reread();  // If it is broken, the nodes' keys are compared with the last good ones.
   Survey survey = first_nodes();
   survey.cluster_keys = keys_.fingerprints();
+  survey.trust = keys_.trust().summary();
   Members members;
   std::map<std::string, std::string> hosts;
   std::map<std::string, std::string> donors;
@@ -244,6 +245,8 @@ void Fleet::ask_status(const std::vector<Node*>& nodes, const Json& request) {
     // A seed may be a mistake, and a node may take over the address of one that was retired.
     if (replies[i] && replies[i]->at("role") != asked[i]->role)
       replies[i] = fail("a {} answers there, not a {}", replies[i]->value("role", ""), asked[i]->role);
+    if (replies[i] && !asked[i]->identity.empty() && replies[i]->at("identity") != asked[i]->identity)
+      replies[i] = fail("another machine has taken its place");
     if (replies[i]) asked[i]->name = replies[i]->at("name");
     asked[i]->status = std::move(replies[i]);
   }

@@ -10,6 +10,7 @@
 #include "cli/fleet/objections.h"
 #include "cli/fleet/unknowns.h"
 #include "net/address.h"
+#include "net/cluster_keys.h"
 #include "wire/messages.h"
 
 namespace farfence::cli {
@@ -179,6 +180,25 @@ void check_refused_hosts(const Survey& survey, Problems& problems) {
                       "That host cannot use those donors. No page was lost by it.",
                       "Unless it has just moved: end its programs, stop it, empty its identity-dir and "
                       "state-dir, and start it."});
+}
+
+// A new one is in no list, so only the donors that it calls know of it.
+void check_admissions(const Survey& survey, Problems& problems) {
+  std::map<std::string, std::string> names;
+  for (const Node& donor : survey.donors) {
+    if (!donor.status && donor.status.error() == net::kNotAdmitted)
+      names[net::to_string(donor.address)] = donor.name;
+    for (const Json& other : list_of(donor, "refused_donors"))
+      names.try_emplace(other.at("address"), other.at("name"));
+  }
+  std::vector<std::string> refused;
+  for (const auto& [address, name] : names) refused.push_back(fmt::format("{} at {}", name, address));
+  if (refused.empty()) return;
+  problems.push_back(
+      {"DONOR_NOT_ADMITTED", "warn", "no admitted key is shown by " + some_of(refused),
+       "No node uses such a donor, or believes what it says.",
+       "If it is yours, give it the fleet's `key-file` and a key from `farfence admit`. If not, "
+       "rotate the cluster key."});
 }
 
 void check_waits(const Survey& survey, Problems& problems) {
@@ -382,11 +402,12 @@ void check_operators(const Survey& survey, Problems& problems) {
 void check_keys(const Survey& survey, Problems& problems) {
   const auto behind = behind_with_keys(survey);
   if (behind.empty()) return;
-  problems.push_back({"KEYS_DIFFER", "warn",
-                      fmt::format("this machine's key file has {}, unlike that of {}",
-                                  fmt::join(survey.cluster_keys, " and "), some_of(behind)),
-                      "Two nodes reach each other only while they have a key in common.",
-                      "Give every machine the same `key-file`. No restart is needed."});
+  problems.push_back(
+      {"KEYS_DIFFER", "warn",
+       fmt::format("this machine's key file has {}{}, unlike that of {}",
+                   fmt::join(survey.cluster_keys, " and "), survey.trust, some_of(behind)),
+       "Two nodes reach each other only while they have a key in common. Each admits donors by its own file.",
+       "Give every machine the same `key-file`. No restart is needed."});
 }
 
 // Hosts know a donor by its store, and take a second one for another address of the first.
@@ -484,6 +505,7 @@ Problems problems_in(const Survey& survey) {
   check_hosts(survey, problems);
   check_refused_hosts(survey, problems);
   check_ended_boots(survey, problems);
+  check_admissions(survey, problems);
   check_donors(survey, problems);
   check_room(survey, problems);
   check_refusals(survey, problems);
@@ -526,6 +548,7 @@ Json report_on(const Survey& survey) {
   Json report{
       {"health", problems.empty() ? "ok" : problems.front().severity},
       {"problems", problems},
+      {"checks_donors", !survey.trust.empty()},
       {"hosts", Json::array()},
       {"donors", Json::array()},
   };

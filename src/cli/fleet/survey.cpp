@@ -75,6 +75,12 @@ void tell_namesakes_apart(std::vector<Node>& hosts) {
   }
 }
 
+// Anybody with the cluster key can be a host, and its figures must not cancel another's.
+void add_to(uint64_t& total, uint64_t count) {
+  constexpr uint64_t kMost = uint64_t{1} << 60;
+  total = std::min(total + std::min(count, kMost), kMost);
+}
+
 constexpr double kSilentSeconds = 15;  // Donors call each other every ten or eleven.
 
 std::vector<std::string> silent_paths(const Survey& survey, double least_uptime, const Node* except) {
@@ -99,7 +105,7 @@ std::vector<std::string> silent_paths(const Survey& survey, double least_uptime,
 
 uint64_t total_of(const std::vector<Node>& nodes, const char* key) {
   uint64_t total = 0;
-  for (const Node& node : nodes) total += count_of(node, key);
+  for (const Node& node : nodes) add_to(total, count_of(node, key));
   return total;
 }
 
@@ -109,7 +115,7 @@ uint64_t testimony(const std::vector<Node>& witnesses, const char* list, const N
   uint64_t total = 0;
   for (const Node& witness : witnesses) {
     for (const Json& entry : list_of(witness, list)) {
-      if (is_about_subject(entry)) total += entry.at(key).get<uint64_t>();
+      if (is_about_subject(entry)) add_to(total, entry.at(key).get<uint64_t>());
     }
   }
   return total;

@@ -34,6 +34,7 @@ struct Survey {
   std::vector<Node> ended_boots;     // Silent owners of pages, whose machines seem to have restarted since.
   std::vector<Node> left_addresses;  // Of donors that have moved. Other donors still call there.
   std::vector<std::string> cluster_keys;  // The fingerprints of the command's own.
+  std::string trust;                      // The summary of the command's own. Empty if it takes any donor.
 };
 
 // Of a count in a status. Zero if the node is silent.

@@ -32,7 +32,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, ip, port)
 namespace farfence::cli {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalNode, name, role, address, flags, forgotten)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalCluster, runtime_dir, settings, nodes, made_key)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalCluster, runtime_dir, settings, nodes, made_key, made_admission_key)
 
 namespace {
 
@@ -81,6 +81,19 @@ Result<> check_not_a_copy(const fs::path& dir) {
       dir.string(), fs::canonical(original->dir).string(), cluster->record_path().string());
 }
 
+// A cluster key of the user's may need no admission key. If it does, the donors say so.
+Result<> admit_donors(const LocalCluster& cluster) {
+  const fs::path admission_key = admission_key_beside(cluster.key_path());
+  for (const LocalNode& node : cluster.nodes) {
+    const fs::path path = cluster.runtime_path(node, ".key");
+    if (node.is_host() || fs::exists(path) || !fs::exists(admission_key)) continue;
+    const auto key = read_key_file(admission_key).map(DonorKey::make);
+    FARFENCE_TRY(key);
+    FARFENCE_TRY(create_donor_key_file(path, *key));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<LockFile>> LocalCluster::take_charge(const fs::path& dir) {
@@ -102,7 +115,9 @@ Result<LocalCluster> LocalCluster::load(const fs::path& dir) {
     return fail("there is no cluster in {0}; start one with `farfence up --dir {0}`", dir.string());
   if (!file) return fail_errno("cannot read {}", cluster.record_path().string());
   try {
-    admin::Json::parse(file).get_to(cluster);
+    auto record = admin::Json::parse(file);
+    record.emplace("made_admission_key", false);  // Records of 0.6.1 do not say.
+    record.get_to(cluster);
   } catch (const admin::Json::exception& error) {
     return fail("{} is not a cluster's record: {}", cluster.record_path().string(), error.what());
   }
@@ -143,10 +158,13 @@ Result<> LocalCluster::prepare() {
     if (!(std::ofstream(operators_path(), std::ios::app) << *line << std::endl))
       return fail_errno("cannot write {}", operators_path().string());
   }
-  if (fs::exists(key_path())) return {};
-  FARFENCE_TRY(create_key_file(key_path()));
-  made_key = true;
-  return {};
+  if (!fs::exists(key_path())) {
+    const bool lacks_admission_key = !fs::exists(admission_key_beside(key_path()));
+    FARFENCE_TRY(ClusterKeyFile::create(key_path()));
+    made_key = true;
+    made_admission_key |= lacks_admission_key;
+  }
+  return admit_donors(*this);
 }
 
 void LocalCluster::dismantle() {
@@ -159,6 +177,7 @@ void LocalCluster::dismantle() {
     fs::remove_all(identity_dir);
   }
   if (std::exchange(made_key, false)) fs::remove(key_path());
+  if (std::exchange(made_admission_key, false)) fs::remove(admission_key_beside(key_path()));
   runtime_dir.clear();
   for (LocalNode& node : nodes) node.forgotten = false;
 }
@@ -200,6 +219,7 @@ std::vector<std::string> LocalCluster::command_line(const LocalNode& node) const
     words.push_back("--state-dir=" + runtime_path(node, ".state").string());
   } else {
     words.push_back("--store=" + runtime_path(node, ".store").string());
+    words.push_back("--donor-key=" + runtime_path(node, ".key").string());
   }
   words.push_back("--identity-dir=" + (dir / (node.name + ".identity")).string());
   words.insert(words.end(), node.flags.begin(), node.flags.end());

@@ -1,8 +1,8 @@
 // A cluster on one machine, as `farfence up` records it in its directory.
 //
-//   DIR/cluster.json, cluster.key, NAME.log, NAME.identity outlast a reboot
-//   DIR/run -> /dev/shm/farfence-XXXXXX                    sockets, locks, page tables, stores and
-//                                                          the operator's key
+//   DIR/cluster.json, cluster.key, admission.key, NAME.log and NAME.identity outlast a reboot.
+//   DIR/run -> /dev/shm/farfence-XXXXXX has sockets, locks, page tables, stores, and the keys of the operator
+//   and the donors.
 #pragma once
 
 #include <filesystem>
@@ -31,6 +31,7 @@ struct LocalCluster {
   std::map<std::string, std::vector<std::string>> settings;  // Of `up`, as written.
   std::vector<LocalNode> nodes;
   bool made_key = false;  // Any other key in the directory is the user's.
+  bool made_admission_key = false;
 
   // Whoever writes the record holds this from before reading it. It keeps the others out while it lasts.
   // Only the cluster's owner gets it, and not in a copy of the directory, since the record names processes to

@@ -146,6 +146,8 @@ Options fleet_options() {
       {"key-file", Type::path, "The cluster key", "/etc/farfence/cluster.key"},
       {"operator-key", Type::path,
        "Lets a command change the fleet (default: operator.key, beside the cluster key)"},
+      {"admission-key", Type::path,
+       "Lets a command admit donors (default: admission.key, beside the cluster key)"},
       {"operators-file", Type::path,
        "The public keys that a node obeys (default: operators, beside the cluster key)"},
       {"seeds", Type::address, "Some donors, through which the rest are found", "", Form::list},
@@ -182,6 +184,7 @@ Options donor_options() {
   return Options{
              {"size", Type::size, "Memory to lend"},
              {"listen", Type::address, "This donor's address", "127.0.0.1:7400"},
+             {"donor-key", Type::path, "From `farfence admit` (default: donor.key, beside the cluster key)"},
              {"failure-domain", Type::name,
               "Donors that fail together share one (default: one for each kernel)"},
              {"polling-cores", Type::count,

@@ -199,7 +199,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   WaitWatch waits(processes, socket->get());
   StallWatch stalls(processes, (*threads)->pools(), fleet, caller);
   require((*operators_port)
-              ->serve(options.cluster_keys, options.operators_file,
+              ->serve(options.cluster_keys, state.identity_key(), options.operators_file,
                       Commands(options, public_key_of(state.identity_key()), fleet, members, cache, runs,
                                admission, processes, caller, waits, stalls)));
   fleet.finish_restoring();

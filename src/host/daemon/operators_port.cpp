@@ -61,10 +61,12 @@ Result<std::unique_ptr<OperatorsPort>> OperatorsPort::claim(Address address, con
   return port;
 }
 
-Result<> OperatorsPort::serve(net::ClusterKeys keys, std::filesystem::path operators_file,
-                              admin::Handler handler) {
-  const net::Listener::Options options{
-      .cluster_keys = std::move(keys), .address = address_, .bound_socket = socket_ ? socket_->fd() : -1};
+Result<> OperatorsPort::serve(net::ClusterKeys keys, const Key& identity_key,
+                              std::filesystem::path operators_file, admin::Handler handler) {
+  const net::Listener::Options options{.cluster_keys = std::move(keys),
+                                       .address = address_,
+                                       .bound_socket = socket_ ? socket_->fd() : -1,
+                                       .identity_key = identity_key};
   const auto start = [this, options, operators_file = std::move(operators_file),
                       handler = std::move(handler)] {
     return admin::Service::start(options, operators_file, handler).map([this](auto service) {

@@ -17,8 +17,9 @@ class OperatorsPort {
                                                       bool programs_wait);
 
   [[nodiscard]] Address address() const { return address_; }
-  // Once.
-  Result<> serve(net::ClusterKeys keys, std::filesystem::path operators_file, admin::Handler handler);
+  // Once. It proves that it has the identity by which donors know the host.
+  Result<> serve(net::ClusterKeys keys, const Key& identity_key, std::filesystem::path operators_file,
+                 admin::Handler handler);
 
  private:
   Address address_;

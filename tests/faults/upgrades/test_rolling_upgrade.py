@@ -16,6 +16,7 @@ import pytest
 import later_release
 import record
 from local_cluster import BUILD, MiB, execute, wait_until
+from network.test_admitted_donors import cluster_key_alone
 from rig import Rig
 
 EARLIER_BUILD = os.environ.get("EARLIER_BUILD")
@@ -28,9 +29,17 @@ def release_of(build):
 class Machines(Rig):
     """Each node has its own installation, which starts as `first`."""
 
-    def up(self, first, **options):
+    def up(self, first, takes_any_donor=False, **options):
         self._first, self.builds, self._log_starts = first, {}, {}
+        self._takes_any_donor = takes_any_donor or "admit" not in execute([first / "bin/farfence", "--help"]).stdout
         super().up(**options)
+
+    def add_donor(self, *how):
+        if self._takes_any_donor and not self.donors:  # The keys are then those that 0.6.1 makes.
+            (self.dir / "key").write_text(cluster_key_alone(self))
+            (self.dir / "admission.key").unlink()
+            (self.dir / "donor.key").unlink()
+        return super().add_donor(*how)
 
     def install(self, name, build):
         """As a package manager does, so that running programs keep their files."""

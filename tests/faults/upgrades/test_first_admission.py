@@ -1,0 +1,63 @@
+"""A fleet that takes any donor begins to check them, by the changelog's steps, while its programs run.
+
+With EARLIER_BUILD=DIR, it starts as that build.
+"""
+
+from pathlib import Path
+
+from local_cluster import BUILD, MiB, execute, farfence, wait_until
+from network.test_admitted_donors import OwnDonorKeys
+from upgrades.test_rolling_upgrade import EARLIER_BUILD, Machines
+
+
+class Unchecked(OwnDonorKeys):
+    """Donors start with no key, and look for one beside their cluster key."""
+
+    def key_file(self, node):
+        (self.dir / node).mkdir(exist_ok=True)
+        return self.dir / node / "cluster.key"
+
+    def donor_key(self, donor):
+        return self.dir / donor / "donor.key"
+
+    def command_of(self, name, **changes):
+        return super(OwnDonorKeys, self).command_of(name, **changes)
+
+
+class Fleet(Machines, Unchecked):
+    pass
+
+
+def test_node_by_node_with_no_stop(own_network, make_cluster):
+    old = Path(EARLIER_BUILD).resolve() if EARLIER_BUILD else BUILD
+    rig = make_cluster(Fleet, first=old, takes_any_donor=True, donors=3)
+    rig.clean_recorder("reader", roles="r", size=8 * MiB).do("work")
+    rig.recorder("writer", size=8 * MiB).do("work")
+    assert "can act as a donor" in rig.cli("status").stdout
+    farfence("keygen", "--admission", rig.dir / "admission.key")
+    for node in rig.others():
+        if EARLIER_BUILD:
+            assert f"{node} (it has yet to be upgraded)" in rig.cli("trust", "--add", check=False).stderr
+        rig.change(node, BUILD)
+    for donor in rig.donors:
+        wait_until(lambda: f"{donor} (it has no donor's key)" in rig.cli("trust", "--add", check=False).stderr)
+        rig.admit(donor)
+        rig.await_progress(200)
+    old_file = (rig.dir / "key").read_text()
+    wait_until(lambda: rig.cli("trust", "--add", check=False).returncode == 0)
+    for node in "donor0", "host0", "donor1", "donor2":
+        assert node in rig.behind()
+        rig.send_keys(node)
+        wait_until(lambda: node not in rig.behind())
+        rig.await_progress(200)
+    assert rig.wait_for(lambda status: status["health"] == "ok")["checks_donors"]
+    assert all(log.count("listens on") == 2 for log in rig.logs().values())
+
+    rig.key_file("host0").write_text(old_file)
+    wait_until(lambda: "would let any donor in" in rig.logs()["host0"])
+    assert "trusting" in rig.report_of("host0")["trust"]
+    if EARLIER_BUILD:
+        asked = execute([old / "bin/farfence", "status", *rig._fleet_flags(), "--key-file", rig.key_file("host0")],
+                        check=False)
+        assert "upgrade this node" in asked.stdout
+    rig.verify()
