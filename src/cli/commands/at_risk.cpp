@@ -1,6 +1,7 @@
 // at-risk: the runs that some donors would take with them.
 #include <absl/strings/str_split.h>
 
+#include "base/names.h"
 #include "cli/commands/commands.h"
 #include "cli/fleet/fleet.h"
 #include "cli/fleet/unknowns.h"
@@ -16,7 +17,7 @@ Result<std::set<Address>> donors_named(const Survey& survey, const std::string& 
   for (const std::string& name : std::vector<std::string>(absl::StrSplit(names, ','))) {
     std::set<Address> bearers;
     for (const Node& donor : survey.donors) {
-      if (donor.status && donor.status->at("failure_domain") == admin::as_sent(name))
+      if (donor.status && same_name(donor.status->value("failure_domain", ""), name))
         bearers.insert(donor.address);
     }
     const auto donor = find_node(survey.donors, name, "donor, or failure domain of a donor that answers,");

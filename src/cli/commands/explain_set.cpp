@@ -1,6 +1,7 @@
 // explain and set: one run's share of its host's cache.
 #include <algorithm>
 
+#include "base/names.h"
 #include "base/units.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/explain_sizes.h"
@@ -22,13 +23,14 @@ Result<Json> ask_about_run(const Settings& settings, Json request,
   FARFENCE_TRY(fleet);
   auto hosts = fleet->chosen_hosts(settings);
   FARFENCE_TRY(hosts);
-  const std::string name = admin::as_sent(settings.get("NAME"));
+  const std::string name = settings.get("NAME");
   request["name"] = name;
   const auto silent = silent_among(*hosts);
   // A host also knows runs that have ended, so the only candidate is simply asked.
   if (hosts->size() != 1) {
+    const auto is_it = [&](const Json& other) { return same_name(other.get<std::string>(), name); };
     const auto lacks_it = [&](const Node& host) {
-      return std::ranges::count(list_of(host, "run_names"), Json(name)) == 0;
+      return std::ranges::none_of(list_of(host, "run_names"), is_it);
     };
     if (request.at("command") == "explain" && std::ranges::all_of(*hosts, lacks_it)) {
       // It may have ended.

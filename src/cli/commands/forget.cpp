@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/names.h"
 #include "base/units.h"
 #include "cli/commands/commands.h"
 #include "cli/fleet/fleet.h"
@@ -103,10 +104,10 @@ Result<> forget_node(const Settings& settings, Fleet& fleet, const Survey& surve
   nodes.insert(nodes.end(), survey.ended_boots.begin(), survey.ended_boots.end());
   nodes.insert(nodes.end(), survey.donors.begin(), survey.donors.end());
   std::ranges::copy_if(survey.left_addresses, std::back_inserter(nodes), [&](const Node& left) {
-    return net::to_string(left.address) == settings.get("NODE");
+    return same_name(net::to_string(left.address), settings.get("NODE"));
   });
   FARFENCE_TRY(fleet.check_operator(nodes));
-  FARFENCE_TRY(check_one_host_at(survey, settings.get("NODE")));
+  FARFENCE_TRY(check_one_host_at(survey, plain_name(settings.get("NODE"))));
   const auto found = find_node(nodes, settings.get("NODE"), "host or donor");
   FARFENCE_TRY(found);
   const Node& node = **found;
@@ -169,7 +170,8 @@ Result<int> free_ended_boots(const Invocation& call) {
   FARFENCE_TRY(fleet->check_operator(survey.donors));
   std::vector<const Node*> boots;
   for (const std::string& name : call.settings.all("boots")) {
-    const auto boot = std::ranges::find(survey.ended_boots, admin::as_sent(name), &Node::name);
+    const auto boot =
+        std::ranges::find_if(survey.ended_boots, [&](const Node& one) { return same_name(one.name, name); });
     if (boot == survey.ended_boots.end())
       return fail("nothing is freed: the donors that answer keep no ended boot named '{}'", name);
     boots.push_back(&*boot);

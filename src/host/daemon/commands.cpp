@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/names.h"
 #include "base/release.h"
 #include "host/daemon/java_options.h"
 #include "host/daemon/local_memory.h"
@@ -209,11 +210,10 @@ std::set<DonorIndex> donors_to_spare(std::span<const DonorReport> donors,
 }
 
 Json forget(Fleet& fleet, const std::string& name, Address address) {
-  bool forgotten = fleet.discovery.forget(name, address);
+  const bool forgotten = fleet.discovery.forget(name, address);
   for (const DonorReport& donor : fleet.report()) {
-    if (admin::as_sent(donor.name) != name) continue;
-    if (donor.view.up() && donor.view.address == address) return admin::error("it still hears that donor");
-    if (donor.name != name) forgotten |= fleet.discovery.forget(donor.name, address);
+    if (donor.view.up() && donor.view.address == address && same_name(donor.name, name))
+      return admin::error("it still hears that donor");
   }
   return {{"forgotten", forgotten}};
 }
@@ -243,10 +243,9 @@ Json Commands::operator()(const Json& request) const {
 
   const auto name = request.at("name").get<std::string>();
   auto runs = runs_.all();
-  std::erase_if(runs,
-                [&](const auto& run) { return admin::as_sent(runs_.spec_of(*run).name.view()) != name; });
+  std::erase_if(runs, [&](const auto& run) { return !same_name(runs_.spec_of(*run).name.view(), name); });
   if (runs.empty() && command == "explain") {
-    Json ended = cache_.explain_ended([&](std::string_view other) { return admin::as_sent(other) == name; });
+    Json ended = cache_.explain_ended([&](std::string_view other) { return same_name(other, name); });
     if (!ended.is_null()) return ended;
   }
   if (runs.empty())
