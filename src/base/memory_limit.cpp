@@ -58,15 +58,31 @@ uint64_t sum_of_zones(const MemoryBound& bound, auto pages) {
   return sum * kPageBytes;
 }
 
+using NodeSet = std::bitset<1024>;
+
+// The kernel gives a policy's nodes back as they were written. Relative ones count through those that are
+// allowed, and go round.
+NodeSet nodes_meant_by(const NodeSet& written, bool relative, const NodeSet& allowed) {
+  NodeSet meant;
+  for (size_t node = 0, rank = 0; node < allowed.size(); ++node) {
+    if (!allowed[node]) continue;
+    meant[node] = !relative && written[node];
+    for (size_t index = rank++; relative && index < written.size(); index += allowed.count())
+      meant[node] = meant[node] || written[index];
+  }
+  return meant.any() ? meant : allowed;
+}
+
 // By its cpuset and its own policy. None if it may use them all.
 std::vector<unsigned> nodes_bound_to(const fs::path& zoneinfo) {
-  std::bitset<1024> allowed;
-  std::bitset<1024> of_policy;
+  NodeSet allowed;
+  NodeSet of_policy;
   int policy = 0;
   if (syscall(SYS_get_mempolicy, nullptr, &allowed, allowed.size(), nullptr, MPOL_F_MEMS_ALLOWED) != 0)
     return {};
   syscall(SYS_get_mempolicy, &policy, &of_policy, of_policy.size(), nullptr, 0);
-  if ((policy & ~MPOL_MODE_FLAGS) == MPOL_BIND) allowed &= of_policy;
+  if ((policy & ~MPOL_MODE_FLAGS) == MPOL_BIND)
+    allowed = nodes_meant_by(of_policy, (policy & MPOL_F_RELATIVE_NODES) != 0, allowed);
   const auto is_barred = [&](const Zone& zone) { return zone.managed != 0 && !allowed[zone.node]; };
   if (std::ranges::none_of(zones_in(zoneinfo), is_barred)) return {};
   std::vector<unsigned> nodes;

@@ -1,6 +1,7 @@
 """`--check-config` and `doctor` fail wherever a start would."""
 
 import os
+from pathlib import Path
 
 import pytest
 
@@ -44,6 +45,15 @@ def test_a_host_that_cannot_read_other_users_files(daemon):
     assert_both_fail(daemon, "host", "CAP_DAC_READ_SEARCH", prefix=without("dac_read_search,-dac_override"))
 
 
+@pytest.mark.guest("6.12", cores=1, mib=1024)
+def test_a_host_that_yama_keeps_from_other_processes(daemon):
+    scope = Path("/proc/sys/kernel/yama/ptrace_scope")
+    scope.write_text("2")
+    assert daemon("host", "--check-config").returncode == 0
+    scope.write_text("3")
+    assert_both_fail(daemon, "host", "ptrace_scope is 3")
+
+
 def test_doctor_without_a_capability(cluster):
     result = execute([*without("sys_admin"), FARFENCE, "doctor", "--dir", cluster.dir], check=False)
     assert result.returncode == 1 and "CAP_SYS_ADMIN" in result.stdout, "the check passes"
@@ -68,7 +78,7 @@ def test_an_openssl_without_its_default_provider(daemon, tmp_path, role):  # noq
 @pytest.mark.parametrize("option", ["state-dir", "identity-dir"])
 def test_a_host_without_room_for_its_first_start(daemon, tmp_path, option):  # noqa: F811
     os.mkdir(tmp_path / "full")
-    checked = daemon("host", f"--{option}=full/host", "--check-config",
+    checked = daemon("host", f"--{option}=full/host", "--socket=sockets/host", "--check-config",
                      prefix=in_own_mounts("mount -t tmpfs -o size=4k none full; echo > full/filler"))
     assert checked.returncode == 2 and "no room" in checked.stderr and option in checked.stderr
 

@@ -115,8 +115,29 @@ def test_it_survives_a_limit_above_its_cgroup_namespace(make_rig):
     starts(make_rig(donors=2, donor_mib=16, polling_cores=0), "donor0", container, size="256M")
 
 
-@pytest.mark.guest("6.12", qemu="-object memory-backend-ram,id=large,size=1664M -numa node,cpus=0-1,memdev=large "
-                                "-object memory-backend-ram,id=small,size=384M -numa node,cpus=2,memdev=small".split())
+with_a_small_node = pytest.mark.guest(
+    "6.12", qemu="-object memory-backend-ram,id=large,size=1664M -numa node,cpus=0-1,memdev=large "
+                 "-object memory-backend-ram,id=small,size=384M -numa node,cpus=2,memdev=small".split())
+# Becomes its words, under MPOL_BIND | MPOL_F_RELATIVE_NODES for the fourth node. Of two, that is the second.
+BOUND_BY_RANK = """
+import ctypes, os, sys
+assert ctypes.CDLL(None).syscall(238, 2 | 1 << 14, ctypes.byref(ctypes.c_ulong(1 << 3)), 64) == 0
+os.execvp(sys.argv[1], sys.argv[1:])
+"""
+
+
+@with_a_small_node
+def test_it_lends_what_fits_a_node_that_is_given_by_rank(make_rig):
+    rig = make_rig(donors=2, donor_mib=16, polling_cores=0)
+    rig.kill("donor0")
+    rig.wrap("donor0", [sys.executable, "-c", BOUND_BY_RANK])
+    rig.configure("donor0", size="512M", unbacked=False)
+    rig.start_node("donor0", empty=True)
+    status = rig.wait_for(lambda status: rig.entry(status, "donor0").get("taking_memory") is False)
+    assert 64 << 20 <= rig.entry(status, "donor0")["capacity_bytes"] < 384 << 20
+
+
+@with_a_small_node
 def test_it_survives_being_bound_to_a_small_memory_node(make_rig):
     Path("/sys/fs/cgroup/cgroup.subtree_control").write_text("+cpuset")
     bound = Cgroup("cpuset")

@@ -3,6 +3,7 @@
 #include <linux/capability.h>
 #include <poll.h>
 #include <sys/mman.h>
+#include <sys/wait.h>
 
 #include <thread>
 
@@ -27,6 +28,30 @@ Result<> require(bool works, std::string_view ability) {
 bool may_read_others_files() {
   const uint64_t capabilities = std::strtoull(word_in("/proc/self/status", "CapEff:").c_str(), nullptr, 16);
   return (capabilities & (CAP_TO_MASK(CAP_DAC_READ_SEARCH) | CAP_TO_MASK(CAP_DAC_OVERRIDE))) != 0;
+}
+
+// A process may always take its own, whatever Yama or another security module says. So this asks a child.
+Result<> try_taking_a_descriptor() {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return fail_errno("cannot make a pipe");
+  const Fd childs_end(ends[0]);
+  Fd own_end(ends[1]);
+  const pid_t child = fork();
+  if (child < 0) return fail_errno("cannot start a process");
+  if (char none = 0; child == 0) {
+    own_end = {};
+    _exit(static_cast<int>(read(childs_end.get(), &none, 1)));
+  }
+  const Fd taken = take_descriptor(open_pidfd(child), childs_end.get());
+  own_end = {};
+  TEMP_FAILURE_RETRY(waitpid(child, nullptr, 0));
+  if (!taken && word_in("/proc/sys/kernel/yama/ptrace_scope") == "3") {
+    return fail(
+        "kernel.yama.ptrace_scope is 3, so the host could take no program's descriptors; set it to 2 or "
+        "less, "
+        "which takes a reboot");
+  }
+  return require(static_cast<bool>(taken), "take descriptors with pidfd_getfd");
 }
 
 class Trial {
@@ -97,9 +122,7 @@ Result<> try_out_kernel() {
   Fd descriptor(ioctl(device->get(), USERFAULTFD_IOC_NEW, O_CLOEXEC | O_NONBLOCK));
   if (!descriptor) return fail_errno("/dev/userfaultfd gives no userfaultfd; pass the real device in");
   FARFENCE_TRY(Userfault::enable(descriptor.get()));
-  // Only the next daemon needs this, and by then programs depend on it.
-  FARFENCE_TRY(require(static_cast<bool>(take_descriptor(open_pidfd(getpid()), descriptor.get())),
-                       "take descriptors with pidfd_getfd"));
+  FARFENCE_TRY(try_taking_a_descriptor());
   FARFENCE_TRY(Trial(std::move(descriptor)).run());
   if (may_read_others_files()) return {};
   return fail("the host needs CAP_DAC_READ_SEARCH, without which it cannot take other users' programs over");
