@@ -11,7 +11,7 @@ Linux cannot link a file that has lost its last name, and frees it with its last
 | Only drain | Not enough. One cleaning job can hit every donor, and then there is nowhere to drain to |
 | Make the file immutable | Not built. It needs a capability, and a killed donor would leave a file that `rm` refuses |
 | Leave a descriptor with systemd | Added later. It helps only under the unit, but there against any kill |
-| Leave one with a child process | Not built. Whatever kills a container, a cgroup or all processes of a name takes it too. And it would undo an `rm` that comes just after a kill |
+| Leave one with a child process | Added later, and only while the store cannot be put back, or it would undo an `rm` that comes just after a kill. Whatever kills a container or a cgroup takes it too |
 | Move the pages as soon as there is no room for a copy | Not built. Every donor that one cleaning job has hit would stop serving together, and could lose its room |
 | Keep a second name | Chosen. One link puts the file back, at any size |
 | Start from the second name if the first is missing | Rejected. Removing the store is how an operator empties a donor, also a crashed one |
@@ -24,9 +24,6 @@ Pages move destructively only as the process ends, when the file would be lost a
 
 ## What is left
 
-Without systemd, a donor that is killed between the deletion and its repair starts empty. That takes a quarter of a second with one name gone. With both gone it takes as long as the copy, or, without room for one, until the drain ends or the donor is restarted in order. That last time is longer than in 0.6.0.
-Pages are lost only if that befalls both of their donors, which is two stores destroyed at once.
-
-Even under the unit, a kill during the move at an orderly stop loses what has yet to move. systemd itself waits for that without a limit.
+[The report](bugs/nameless-stores-die-with-their-donors.md) lists the kills that still empty a donor. Pages are lost only if that befalls both of their donors, which is two stores destroyed at once.
 
 A killed donor's second name holds its memory until the next start.

@@ -1,4 +1,4 @@
-# Stores that have lost their names die with their donors (open without systemd)
+# Stores that have lost their names die with their donors (partly open)
 
 **Found by** a model.
 
@@ -9,6 +9,28 @@
 **Fix.** The donor leaves a descriptor of its store with systemd, and its next process goes on from that file. A stop in order takes the descriptor back, once the store is at its path.
 So does a start that finds it there. At first it did not, and another model found that a store which the donor refused could then not be removed.
 
-**No fix is complete.** A file without a name lives only while some process has it open, and no design can keep its owner from deleting every name. So whoever deletes them and then kills every such process has destroyed the store. We can only choose a holder that is seldom killed. [The decision](../keeping-a-stores-name.md) has the others.
+**Second fix.** A model that had not written the first attacked the argument that no more could be done. Two of the three ways to lose a store could be closed.
 
-**Tests,** in `tests/faults/stores/test_damage_in_use.py`. In the two `test_under_their_units_…`, a script stands in for systemd. That model tried systemd 252 itself, in a guest. `test_donors_are_killed_while_their_stores_have_no_name_and_no_room_for_a_copy` has no such holder, and is expected to fail.
+- *A kill while the donor drains.* Without systemd that time could last for ever. Now a donor that cannot put its store at its path starts a *keeper*, a process that only holds the file open. The next donor finds it by its name in `/proc`, and goes on from that file.
+  It trusts only a process of its own user that has the file open for writing, since anybody can get an `O_PATH` descriptor. The old objection, that a child would undo an `rm` just after a kill, does not apply: there is a keeper only when there is nothing to remove.
+- *A kill during the move at a stop.* Each piece is now written before it is punched out, and the new file is marked until it is whole. The next donor moves the rest.
+
+**What is left.** A file without a name lives only while some process has it open. So the store is still lost if:
+
+- Its keeper is killed too, as when a container ends, and systemd does not hold it.
+- Without systemd, the donor is killed within a quarter of a second of the deletion, before it has looked.
+
+A kill also loses one piece of 2 MiB if the tmpfs had no room for it during the move.
+
+**Considered, and not built.**
+
+| Option | Why not |
+|---|---|
+| A keeper from the start | It closes only that quarter of a second. It must then tell a deletion just before a kill from an operator's just after, and every donor is two processes |
+| A bind mount on the second name, or an immutable folder around it | The file would outlast every process. But each needs a capability that donors lack today, and after a kill `rm` could not free 2 TiB |
+| Have the keeper put the store back | The next donor would have to wait for it, on a lock that any user could take |
+
+[The decision](../keeping-a-stores-name.md) has the earlier options.
+
+**Tests.** `tests/faults/stores/test_keepers.py`, where `test_donors_are_killed_together_with_their_keepers` is expected to fail.
+In the `test_under_their_units_…` of `test_damage_in_use.py`, a script stands in for systemd. The first model tried systemd 252 itself, in a guest.

@@ -9,6 +9,8 @@
 #include "cli/commands/commands.h"
 #include "cli/settings/config_file.h"
 #include "cli/terminal.h"
+#include "donor/keeper.h"
+#include "donor/trustee.h"
 
 namespace farfence::cli {
 namespace {
@@ -166,12 +168,20 @@ int dispatch(std::vector<std::string> words) {
   return finish(command->run(invocation));
 }
 
+// A donor's unit stays down after kExitUsage, and systemd then closes what may be all that is left of a
+// store.
+int run_words(const std::vector<std::string>& words) {
+  if (words.size() == 2 && words.front() == donor::Keeper::kCommand) donor::Keeper::become(words.back());
+  const int status = dispatch(words);
+  return status == kExitUsage && donor::Trustee::instance().held("store") >= 0 ? kExitFailure : status;
+}
+
 }  // namespace
 }  // namespace farfence::cli
 
 int main(int argc, char** argv) {
   try {
-    return farfence::cli::dispatch({argv + 1, argv + argc});
+    return farfence::cli::run_words({argv + 1, argv + argc});
   } catch (const std::exception& error) {  // Of the file system, or of a reply that lacks a field.
     return farfence::cli::finish(farfence::fail("{}", error.what()));
   }

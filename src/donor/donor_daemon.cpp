@@ -28,24 +28,33 @@ namespace {
 uint32_t extents_of(const DonorOptions& options) { return options.capacity_bytes / kExtentBytes; }
 
 // One that is at its path is let go until the donor serves, so that removing a refused store does remove it.
-int store_to_go_on_from(const DonorOptions& options) {
+int store_to_go_on_from(const DonorOptions& options, Keeper& keeper) {
   Trustee& trustee = Trustee::instance();
+  if (is_at(Fd(dup(keeper.held())), options.store_path)) keeper.let_go();
   if (is_at(Fd(dup(trustee.held("store"))), options.store_path)) trustee.release("store");
-  return trustee.held("store");
+  return keeper.held() >= 0 ? keeper.held() : trustee.held("store");
 }
 
-std::string with_advice(const std::string& cause) {
+std::string with_advice(const std::string& cause, const Keeper& keeper) {
+  if (keeper.held() >= 0)
+    return fmt::format(
+        "{}. It has left its path, and process {} holds it; to give it up, end that and stop any unit", cause,
+        keeper.pid());
   if (Trustee::instance().held("store") < 0) return cause;
   return cause + ". It has left its path, and systemd holds it; to give it up, stop the unit";
 }
 
-TmpfsMedium::Options medium_options(const DonorOptions& options) {
+layout::Claim own_claim(const DonorOptions& options) {
+  return claim_of(options.cluster_keys.held().front()->key, options.listen, options.name);
+}
+
+TmpfsMedium::Options medium_options(const DonorOptions& options, Keeper& keeper) {
   return {.length = layout::bytes_for(extents_of(options)),
-          .claim = claim_of(options.cluster_keys.held().front()->key, options.listen, options.name),
+          .claim = own_claim(options),
           .bounds = own_memory_bounds(),
           .has_hidden_cgroups = has_hidden_cgroups(),
           .unbacked = options.unbacked,
-          .left_file = store_to_go_on_from(options)};
+          .left_file = store_to_go_on_from(options, keeper)};
 }
 
 // Any user could bind a port that was free for a moment.
@@ -128,25 +137,26 @@ void keep_memory(Store& store, TmpfsMedium& medium, const std::stop_token& stop)
   }
 }
 
-auto about_store(const DonorOptions& options) {
+auto about_store(const DonorOptions& options, const Keeper& keeper) {
   return [&](const std::string& cause) {
-    return fmt::format("cannot use the store {}: {}", options.store_path.string(), with_advice(cause));
+    return fmt::format("cannot use the store {}: {}", options.store_path.string(),
+                       with_advice(cause, keeper));
   };
 }
 
-Result<> open_and_serve(const DonorOptions& options, TmpfsMedium& medium, int port, int signal_fd,
-                        const std::function<void(Address)>& on_ready) {
+Result<> open_and_serve(const DonorOptions& options, TmpfsMedium& medium, Keeper& keeper, int port,
+                        int signal_fd, const std::function<void(Address)>& on_ready) {
   const auto store = Store::open(medium, {extents_of(options), random_value<uint64_t>() | 1,
-                                          random_value<uint64_t>() / 2 + 1, medium_options(options).claim});
+                                          random_value<uint64_t>() / 2 + 1, own_claim(options)});
   // Hosts would take a donor with nothing to lend for a tiny one.
   constexpr uint32_t kLentAtOnce = (256 << 20) / kExtentBytes;
   while (store->extents_with_memory() < kLentAtOnce && store->taking_memory()) store->tend_memory();
 
-  std::jthread keeper([&](const std::stop_token& stop) { keep_memory(*store, medium, stop); });
-  StoreWatch watch(options.store_path, medium, *store, signal_fd);
+  std::jthread tender([&](const std::stop_token& stop) { keep_memory(*store, medium, stop); });
+  StoreWatch watch(options.store_path, medium, *store, keeper, signal_fd);
   FARFENCE_TRY(serve(options, *store, port, watch.halt_fd(), on_ready));
-  keeper = {};
-  return watch.save().map_error(about_store(options));
+  tender = {};
+  return watch.save().map_error(about_store(options, keeper));
 }
 
 }  // namespace
@@ -156,7 +166,9 @@ uint64_t memory_needed(const DonorOptions& options) {
 }
 
 Result<> check_store(const DonorOptions& options) {
-  return TmpfsMedium::check(options.store_path, medium_options(options)).map_error(with_advice);
+  Keeper keeper(options.store_path, options.listen);
+  return TmpfsMedium::check(options.store_path, medium_options(options, keeper))
+      .map_error([&](const std::string& cause) { return with_advice(cause, keeper); });
 }
 
 Result<> run_donor(const DonorOptions& options, const std::function<void(Address)>& on_ready) {
@@ -164,8 +176,9 @@ Result<> run_donor(const DonorOptions& options, const std::function<void(Address
   FARFENCE_TRY(signals);
   start_log_writer();
   const absl::Cleanup before_the_last_word = [] { await_log(); };
-  const auto medium =
-      TmpfsMedium::open(options.store_path, medium_options(options)).map_error(about_store(options));
+  Keeper keeper(options.store_path, options.listen);
+  const auto medium = TmpfsMedium::open(options.store_path, medium_options(options, keeper))
+                          .map_error(about_store(options, keeper));
   FARFENCE_TRY(medium);
   (*medium)->survive_bus_errors();
   const auto port = claim_port(options.listen);
@@ -177,8 +190,8 @@ Result<> run_donor(const DonorOptions& options, const std::function<void(Address
   };
   // It goes round again after the store has been copied to its path.
   while (!signals->readable())
-    FARFENCE_TRY(open_and_serve(options, **medium, port->fd(), signals->get(), announce_and_entrust));
-  if (const Result<> left = leave_store_at_its_path(**medium); !left) {
+    FARFENCE_TRY(open_and_serve(options, **medium, keeper, port->fd(), signals->get(), announce_and_entrust));
+  if (const Result<> left = leave_store_at_its_path(**medium, keeper); !left) {
     spdlog::error("this donor's store is not at its path: {}", left.error());
   } else {
     Trustee::instance().release("store");

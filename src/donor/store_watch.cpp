@@ -7,9 +7,28 @@
 #include "net/waiter.h"
 
 namespace farfence::donor {
+namespace {
 
-StoreWatch::StoreWatch(std::filesystem::path path, TmpfsMedium& medium, Store& store, int signal_fd)
-    : path_(std::move(path)), medium_(medium), store_(store), halt_(eventfd(0, EFD_CLOEXEC)) {
+// Whatever cannot be put at its path is with the keeper.
+Result<> keep_findable(const TmpfsMedium& medium, uint64_t identity, Keeper& keeper) {
+  const Result<> named = medium.keep_names(identity);
+  if (named) {
+    keeper.let_go();
+  } else if (const Result<> held = keeper.hold(medium.open_unlocked()); !held) {
+    spdlog::error("the store has no keeper, so a kill would lose it: {}", held.error());
+  }
+  return named;
+}
+
+}  // namespace
+
+StoreWatch::StoreWatch(std::filesystem::path path, TmpfsMedium& medium, Store& store, Keeper& keeper,
+                       int signal_fd)
+    : path_(std::move(path)),
+      medium_(medium),
+      store_(store),
+      keeper_(keeper),
+      halt_(eventfd(0, EFD_CLOEXEC)) {
   FARFENCE_CHECK(halt_);
   thread_ = std::jthread([this, signal_fd](const std::stop_token& stop) {
     constexpr Duration kBetweenLooks = 250ms;
@@ -22,7 +41,7 @@ StoreWatch::StoreWatch(std::filesystem::path path, TmpfsMedium& medium, Store& s
 }
 
 bool StoreWatch::has_successor() {
-  Result<> findable = medium_.keep_names(store_.identity());
+  Result<> findable = keep_findable(medium_, store_.identity(), keeper_);
   if (!findable)
     findable = medium_.make_successor(store_.identity()).map([&](Fd made) { successor_ = std::move(made); });
   if (successor_) spdlog::warn("the store {} has left its path; copying it there", path_.string());
@@ -41,9 +60,9 @@ Result<> StoreWatch::save() {
   return {};
 }
 
-Result<> leave_store_at_its_path(TmpfsMedium& medium) {
+Result<> leave_store_at_its_path(TmpfsMedium& medium, Keeper& keeper) {
   const uint64_t identity = layout::View(medium).front().header.identity;
-  while (!medium.keep_names(identity)) FARFENCE_TRY(medium.leave_at_path(identity));
+  while (!keep_findable(medium, identity, keeper)) FARFENCE_TRY(medium.leave_at_path(identity));
   return {};
 }
 

@@ -2,17 +2,18 @@
 
 #include <thread>
 
+#include "donor/keeper.h"
 #include "donor/store/store.h"
 #include "donor/store/tmpfs_medium.h"
 
 namespace farfence::donor {
 
 // Keeps a store at its path, since hosts count on copies that would otherwise not outlast the daemon. If it
-// cannot, the donor drains. Says when the donor must stop serving: at a signal, or for the store to be
-// copied.
+// cannot, a keeper holds it, and the donor drains. Says when the donor must stop serving: at a signal, or for
+// the store to be copied.
 class StoreWatch {
  public:
-  StoreWatch(std::filesystem::path path, TmpfsMedium& medium, Store& store, int signal_fd);
+  StoreWatch(std::filesystem::path path, TmpfsMedium& medium, Store& store, Keeper& keeper, int signal_fd);
 
   // Readable from then on.
   [[nodiscard]] int halt_fd() const { return halt_.get(); }
@@ -25,6 +26,7 @@ class StoreWatch {
   const std::filesystem::path path_;
   TmpfsMedium& medium_;
   Store& store_;
+  Keeper& keeper_;
   Fd halt_;
   Fd successor_;
   bool stranded_ = false;
@@ -32,6 +34,6 @@ class StoreWatch {
 };
 
 // The donor's last step. It needs no room for a copy, since the file that it empties would be lost anyway.
-Result<> leave_store_at_its_path(TmpfsMedium& medium);
+Result<> leave_store_at_its_path(TmpfsMedium& medium, Keeper& keeper);
 
 }  // namespace farfence::donor

@@ -1,22 +1,13 @@
 #include "donor/trustee.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 #include <systemd/sd-daemon.h>
 
 #include <cstdlib>
 
+#include "donor/store/file_names.h"
+
 namespace farfence::donor {
-namespace {
-
-bool is_same_file(int one, int other) {
-  struct stat first{};
-  struct stat second{};
-  return fstat(one, &first) == 0 && fstat(other, &second) == 0 && first.st_dev == second.st_dev &&
-         first.st_ino == second.st_ino;
-}
-
-}  // namespace
 
 Trustee& Trustee::instance() {
   static Trustee trustee;

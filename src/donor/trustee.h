@@ -1,5 +1,5 @@
 // The service manager holds descriptors for the donor's next process, however this one ends. It lets them go
-// when the unit is stopped. Without a manager, nothing is held. For one thread.
+// when the unit is stopped, or fails for good. Without a manager, nothing is held. For one thread.
 #pragma once
 
 #include <map>

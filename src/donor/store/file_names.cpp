@@ -45,6 +45,13 @@ fs::path directory_of(const fs::path& path) { return path.has_parent_path() ? pa
 
 std::string path_of(const Fd& file) { return fmt::format("/proc/self/fd/{}", file.get()); }
 
+bool is_same_file(int one, int other) {
+  struct stat first{};
+  struct stat second{};
+  return fstat(one, &first) == 0 && fstat(other, &second) == 0 && first.st_dev == second.st_dev &&
+         first.st_ino == second.st_ino;
+}
+
 bool is_at(const Fd& file, const fs::path& path) {
   struct stat own{};
   struct stat there{};

@@ -11,6 +11,7 @@ namespace farfence::donor {
 std::filesystem::path directory_of(const std::filesystem::path& path);
 // It leads to the file even if that has no name.
 std::string path_of(const Fd& file);
+bool is_same_file(int one, int other);
 bool is_at(const Fd& file, const std::filesystem::path& path);
 
 // An empty file that can be put at `path`. It is private, and locked against other donors.

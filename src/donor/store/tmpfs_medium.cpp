@@ -32,9 +32,10 @@ bool write_whole(const Fd& file, Bytes piece, off_t start) {
   return pwrite(file.get(), piece.data(), piece.size(), start) == std::ssize(piece);
 }
 
-// Shows `take` each piece that is in use, and where it starts. False if that, or reading, fails.
-bool read_pieces(const Fd& file, const std::function<bool(Bytes, off_t)>& take) {
-  const auto in_use = static_cast<off_t>(length_in_use(file));
+// Shows `take` each piece within `length` that is no hole, and where it starts. False if that, or reading,
+// fails.
+bool read_pieces(const Fd& file, size_t length, const std::function<bool(Bytes, off_t)>& take) {
+  const auto in_use = static_cast<off_t>(length);
   std::vector<std::byte> piece(kHugePageBytes);
   for (off_t start = 0; (start = lseek(file.get(), start, SEEK_DATA)) >= 0 && start < in_use;) {
     for (const off_t end = std::min(lseek(file.get(), start, SEEK_HOLE), in_use); start < end;) {
@@ -45,6 +46,29 @@ bool read_pieces(const Fd& file, const std::function<bool(Bytes, off_t)>& take) 
     }
   }
   return true;
+}
+
+// Marks a file that has yet to get some pieces. A donor of any release clears it before it serves from one.
+constexpr mode_t kUnfinished = S_ISVTX;
+
+// Each piece is in one file or both, so a move that is cut short can be made again. Only where there is no
+// room for one more must a piece leave first.
+Result<> move_pieces(const Fd& file, const Fd& heir) {
+  bool waited = false;
+  const bool moved = read_pieces(file, stat_of(heir).st_size, [&](Bytes piece, off_t start) {
+    const bool is_in_both = write_whole(heir, piece, start);
+    punch(file, start, piece.size());
+    while (!is_in_both && !write_whole(heir, piece, start)) {
+      if (!std::exchange(waited, true))
+        spdlog::warn("the donor goes on once its tmpfs has room for the rest of its store");
+      std::this_thread::sleep_for(kWaitForRoom);
+    }
+    return true;
+  });
+  if (!moved) return fail_errno("cannot read it");
+  if (ftruncate(file.get(), 0) != 0 || fchmod(heir.get(), S_IRUSR | S_IWUSR) != 0)
+    return fail_errno("cannot finish moving it");
+  return {};
 }
 
 // A store of the fleet's that has the wrong owner is for an operator to judge.
@@ -61,7 +85,16 @@ Fd left_store(const TmpfsMedium::Options& options) {
   return file && layout::intact_header(*read_front(file)) ? std::move(file) : Fd();
 }
 
+Result<> finish_move(const std::filesystem::path& path, const Fd& left) {
+  const Fd heir = left ? find_store(path, Strangers::refused).value_or(Fd()) : Fd();
+  if (!heir || (stat_of(heir).st_mode & kUnfinished) == 0 || is_at(left, path)) return {};
+  if (flock(heir.get(), LOCK_EX | LOCK_NB) != 0) return fail("another donor is using it");
+  spdlog::warn("the last donor was killed while it moved its store to {}; moving the rest", path.string());
+  return move_pieces(left, heir);
+}
+
 Result<Fd> lock_store(const std::filesystem::path& path, const TmpfsMedium::Options& options) {
+  FARFENCE_TRY(finish_move(path, reopen(options.left_file)));
   Fd left = left_store(options);
   if (!left) return open_locked(path, strangers_at(path, options.claim));
   if (flock(left.get(), LOCK_EX | LOCK_NB) != 0) return fail("another donor is using it");
@@ -384,7 +417,8 @@ Result<Fd> TmpfsMedium::make_successor(uint64_t identity) const {
 // If the copy fails, the old file serves on.
 Result<> TmpfsMedium::change_to(Fd successor, uint64_t identity) {
   if (ftruncate(successor.get(), std::ssize(bytes())) != 0 ||
-      !read_pieces(file_, [&](Bytes piece, off_t start) { return write_whole(successor, piece, start); }) ||
+      !read_pieces(file_, length_in_use(file_),
+                   [&](Bytes piece, off_t start) { return write_whole(successor, piece, start); }) ||
       !check_path_is_free(identity) || !put_at(successor, path_)) {
     return {};
   }
@@ -401,21 +435,12 @@ Result<> TmpfsMedium::leave_at_path(uint64_t identity) {
   const size_t length = length_in_use(file_);
   if (stat_of(*heir).st_dev != stat_of(file_).st_dev && free_bytes_beside(*heir) < length)
     return fail("it is on another tmpfs now, which has no room for it");
-  if (ftruncate(heir->get(), static_cast<off_t>(length)) != 0) return fail_errno("cannot make it again");
+  if (ftruncate(heir->get(), static_cast<off_t>(length)) != 0 ||
+      fchmod(heir->get(), S_IRUSR | S_IWUSR | kUnfinished) != 0)
+    return fail_errno("cannot make it again");
   FARFENCE_TRY(put_at(*heir, path_));
   shrink_to(length);
-  bool waited = false;
-  const bool moved = read_pieces(file_, [&](Bytes piece, off_t start) {
-    punch(file_, start, piece.size());
-    while (!write_whole(*heir, piece, start)) {
-      if (!std::exchange(waited, true))
-        spdlog::warn("the donor ends once its tmpfs has room for the rest of its store");
-      std::this_thread::sleep_for(kWaitForRoom);
-    }
-    return true;
-  });
-  if (!moved) return fail_errno("cannot read it");
-  std::ignore = set_length(0);
+  FARFENCE_TRY(move_pieces(file_, *heir));
   file_ = std::move(*heir);
   return {};
 }

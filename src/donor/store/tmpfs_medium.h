@@ -73,7 +73,8 @@ class TmpfsMedium : public Medium {
   // Nobody may be using them.
   Result<> change_to(Fd successor, uint64_t identity);
   // For a process that is about to end, and the file with it. Moves what is in use to its path a piece at a
-  // time, so that it takes no more memory. Waits if another program takes the room.
+  // time, so that it takes no more memory. Waits if another program takes the room. After a kill, `open`
+  // moves the rest of its `left_file`.
   Result<> leave_at_path(uint64_t identity);
 
  private:

@@ -5,11 +5,12 @@ import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
 
 import store
-from local_cluster import FARFENCE, execute, flags, wait_until
+from local_cluster import FARFENCE, execute, flags, process_state, read_unless_gone, wait_until
 from repair.test_room_for_repair import mount_tmpfs, move_stores  # noqa: F401
 from runs import ask
 from service_manager import ServiceManager
@@ -218,6 +219,20 @@ def test_that_drain_cannot_be_cancelled(pair):
     assert cancelled.returncode != 0 and "its store has left its path" in cancelled.stderr
 
 
+def keepers_of(donor):
+    """The children of that process."""
+    lists = read_unless_gone(Path(f"/proc/{donor}/task").glob("*/children"), Path.read_text)
+    return [int(pid) for children in lists for pid in children.split()]
+
+
+def kill_with_its_keeper(rig, donor):
+    rig.pause(donor)
+    [keeper] = keepers_of(rig.pid(donor))
+    os.kill(keeper, signal.SIGKILL)
+    rig.kill(donor)
+    wait_until(lambda: not process_state(keeper))
+
+
 def kill_donors_with_nameless_stores(rig, mounts):
     """Returns a program that has pages on them. They are started again, and its host is left paused."""
     move_stores(rig, mounts)
@@ -226,8 +241,8 @@ def kill_donors_with_nameless_stores(rig, mounts):
         delete_both_names(rig, donor, tmpfs / donor)
     wait_until(lambda: all("has left its path" in rig.logs()[donor] for donor in rig.donors))
     rig.pause("host0")  # Or it would make empty copies.
-    rig.kill(*rig.donors)
     for donor in rig.donors:
+        kill_with_its_keeper(rig, donor)
         rig.revive(donor)
     return program
 
@@ -281,13 +296,3 @@ def test_under_its_unit_a_store_that_was_refused_can_be_removed(managed_pair):
     rig.start_node("donor0", empty=True)
     wait_until(rig.store("donor0").exists)
     assert not os.path.samestat(rig.store("donor0").stat(), refused)
-
-
-@pytest.mark.known_bug("nameless-stores-die-with-their-donors", shows="lost its pages")
-def test_donors_are_killed_while_their_stores_have_no_name_and_no_room_for_a_copy(mount_tmpfs, pair):  # noqa: F811
-    mounts = [mount_tmpfs(140) for _ in pair.donors]
-    program = kill_donors_with_nameless_stores(pair, mounts)
-    assert any(store.holdings(tmpfs / donor)["copies"] for donor, tmpfs in zip(pair.donors, mounts)), \
-        "the program lost its pages"
-    pair.resume("host0")
-    assert ask(program, "check") == RIGHT

@@ -1,0 +1,113 @@
+"""A store that cannot be put at its path outlasts its donor's process."""
+
+import os
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+import store
+from local_cluster import execute, process_state, wait_until
+from repair.test_room_for_repair import mount_tmpfs, move_stores
+from runs import ask
+from service_manager import ServiceManager
+from stores.test_damage_in_use import delete_both_names, keepers_of, kill_with_its_keeper, pair
+from stores.test_misplaced_pages import RIGHT, writer
+
+__all__ = ["mount_tmpfs", "pair"]
+
+
+@pytest.fixture
+def stranded(mount_tmpfs, pair):
+    """Both stores have no name, and no room for a copy. The host is paused, or it would make empty copies."""
+    pair.paths = {donor: mount_tmpfs(140) / donor for donor in pair.donors}
+    move_stores(pair, [path.parent for path in pair.paths.values()])
+    pair.program = writer(pair, 0, "1 1")
+    for donor, path in pair.paths.items():
+        delete_both_names(pair, donor, path)
+    wait_until(lambda: all("has left its path" in pair.logs()[donor] for donor in pair.donors))
+    pair.pause("host0")
+    return pair
+
+
+def check_program(rig):
+    for donor in rig.donors:
+        rig.revive(donor)
+    rig.resume("host0")
+    answer = ask(rig.program, "check")
+    assert answer == RIGHT, f"the program lost its pages: {answer}"
+
+
+def test_donors_are_killed_twice_and_then_stopped(stranded):
+    keepers = [keeper for donor in stranded.donors for keeper in keepers_of(stranded.pid(donor))]
+    for _ in range(2):
+        stranded.kill(*stranded.donors)
+        for donor in stranded.donors:
+            stranded.revive(donor)
+    stranded.kill(*stranded.donors, signal_number=signal.SIGTERM)
+    check_program(stranded)
+    assert len(keepers) == 2
+    wait_until(lambda: not any(map(process_state, keepers)), what="the keepers to end")
+
+
+def test_a_kill_is_followed_by_a_bad_setting(stranded):
+    stranded.kill(*stranded.donors)
+    for donor in stranded.donors:
+        assert execute(stranded.command_of(donor, size="much"), check=False).returncode == 2
+    check_program(stranded)
+
+
+def test_a_keeper_that_ends_is_replaced(stranded):
+    for donor in map(stranded.pid, stranded.donors):
+        [first] = keepers_of(donor)
+        os.kill(first, signal.SIGTERM)
+        wait_until(lambda: [pid for pid in keepers_of(donor) if pid != first and not os.path.exists(f"/proc/{pid}/fd/1")])
+    stranded.kill(*stranded.donors)
+    check_program(stranded)
+
+
+@pytest.mark.parametrize("write", [1, 2, 9])
+def test_donors_are_killed_while_they_move_their_stores(stranded, write):
+    for donor, path in stranded.paths.items():
+        pid = stranded.pid(donor)
+        stranded.spawn(["strace", "--output=/dev/null", "--trace=pwrite64", f"--inject=pwrite64:signal=KILL:when={write}",
+                        f"--attach={pid}"])
+        wait_until(lambda: "TracerPid:\t0" not in Path(f"/proc/{pid}/status").read_text())
+        daemon = stranded.daemon(donor)
+        stranded.kill(donor, signal_number=signal.SIGTERM)
+        assert daemon.returncode == -signal.SIGKILL and path.exists()
+    check_program(stranded)
+
+
+def test_another_user_cannot_pose_as_a_keeper(stranded):
+    """It offers a descriptor of the kind that needs no permission."""
+    [keeper] = keepers_of(stranded.pid("donor0"))
+    impostor = shutil.copy("/bin/sleep", stranded.dir / Path(f"/proc/{keeper}/comm").read_text().strip())
+    backup = shutil.copy(f"/proc/{keeper}/fd/0", stranded.memory / "backup")
+    kill_with_its_keeper(stranded, "donor0")
+    with open(os.open(backup, os.O_PATH), "rb", buffering=0) as offer:
+        stranded.spawn([impostor, "1000"], stdin=offer, user="nobody")
+    stranded.revive("donor0")
+    assert not store.holdings(stranded.paths["donor0"])["copies"]
+
+
+def test_a_unit_whose_store_systemd_holds_does_not_stay_down_for_a_bad_setting(pair):
+    """After status 2 it would close the store, which may have been deleted just before the kill."""
+    with ServiceManager(pair.dir / "notify") as manager:
+        pair.wrap("donor0", manager.prefix)
+        mistaken = pair.command_of("donor0", size="much")
+        for stop, status in (signal.SIGKILL, 2), (signal.SIGKILL, 1), (signal.SIGTERM, 2):
+            pair.kill("donor0", signal_number=stop)
+            assert execute(mistaken, check=False).returncode == status
+            pair.revive("donor0")
+
+
+@pytest.mark.known_bug("nameless-stores-die-with-their-donors", shows="lost its pages")
+def test_donors_are_killed_together_with_their_keepers(stranded):
+    for donor in stranded.donors:
+        kill_with_its_keeper(stranded, donor)
+        stranded.revive(donor)
+    assert any(store.holdings(path)["copies"] for path in stranded.paths.values()), "the program lost its pages"
+    stranded.resume("host0")
+    assert ask(stranded.program, "check") == RIGHT
