@@ -15,4 +15,21 @@ Keeping a second page table in each process: its key would then be in the progra
 **Since then,** this covers [a backup of an earlier boot](earlier-boots-backup-strands-programs.md) too.
 
 **Test.** `test_a_program_that_a_restored_state_lacks_is_not_left_waiting` in `tests/faults/hosts/test_copied_disks.py`. As an expected failure it gave up after 5 s. It now has the rig's usual patience.
-The program is still lost, so `test_such_a_program_keeps_its_pages` is expected to fail.
+
+## A second attempt
+
+A model that had not written the above tried to keep such programs alive. It first held the live files by hand, as hard links, and restored a backup in three ways, with one program older than the backup and one younger.
+After `rm -r` and `cp -a`, after `tar -x`, and after `cp -a` over the files, both programs read every page rightly from the held files. The last was a surprise: `cp -a` replaces a file that has several names, and does not write into it.
+
+**Fix.** So each file of the state now has a second name, in `.NAME.link` beside `state-dir` (`src/host/state/second_names.h`). A daemon links them back if a living process has a record there, and `state-dir` lacks those files and has no later ones.
+If `state-dir` has changed, it looks beside the last one too. This also saves programs from a plain `rm -r`. It costs one link for each process and run, and no memory.
+
+| Other option | Outcome |
+|---|---|
+| Each evictor holds an `O_PATH` descriptor of its record | In a trial, an ordinary user could not open the file again, but root without any capability could, for writing. So root in a container could change what the daemon trusts. The host's own file would need that too |
+| A keeper process holds the files | Not built. It saves no more than a link does, and can be killed. With nameless files, its death and the daemon's would lose every program |
+| Each process has a second page table in its channel, and its key sealed by the host | Not built. It is the one design that survives any overwrite, and sealing answers the objection above. But it doubles the page tables, which are up to 11 GiB a host, and every write-back stores twice. Page keys would also come to depend on a key that is on disk and in backups |
+
+**What is left.** Programs are still lost if a backup is written into the files themselves, as by `dd` or a plain `cp`, or if the second names are lost too. There are none if `state-dir` is a mount of its own, and 0.6.1 makes none.
+
+**Tests.** `tests/faults/hosts/test_second_names.py`. The older tests of this bug now remove the second names first. So does `test_such_a_program_keeps_its_pages`, which is still expected to fail.

@@ -119,7 +119,9 @@ add_library(farfence_host STATIC
   state/remains.cpp
   state/run_file.cpp
   state/run_ties.cpp
+  state/second_names.cpp
   state/state_dir.cpp
+  state/state_place.cpp
   state/succession.cpp)
 target_link_libraries(farfence_host PUBLIC farfence_pager farfence_members farfence_net absl::strings)
 farfence_unit_test(refusal_log_test SOURCES daemon/refusal_log_test.cpp LIBRARIES farfence_host)

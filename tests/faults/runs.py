@@ -3,8 +3,10 @@
 import json
 import os
 import select
+import shutil
 import signal
 
+import store
 from local_cluster import MiB, process_state, wait_until
 from record import PATIENCE
 from users import NOBODY, as_nobody
@@ -44,6 +46,11 @@ def terms_of(rig, name):
 
 def reserved_mib(rig, process):
     return sum(each["reserved_bytes"] for each in rig.partitions() if each["pid"] == process.pid) / MiB
+
+
+def remove_second_names(state):
+    """Of the host's files in that folder. Nothing then saves them from being deleted or replaced."""
+    shutil.rmtree(store.second_name(state))
 
 
 def start_host(rig, **settings):

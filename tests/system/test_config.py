@@ -134,7 +134,7 @@ class Fleet:
 
     def start(self, role, index, *words, prefix=()):
         name = f"{role}-{index}"
-        own = {"host": ["--listen", f"{self.ip}:{7410 + index}", "--socket", f"{name}.sock",
+        own = {"host": ["--listen", f"{self.ip}:{7410 + index}", "--socket", f"sockets/{name}.sock",
                         "--state-dir", f"{name}.state", "--identity-dir", f"{name}.identity"],
                "donor": ["--listen", f"{self.ip}:{7400 + index}", "--store", name, "--failure-domain", name,
                          "--identity-dir", f"{name}.identity"]}
@@ -187,9 +187,9 @@ def fleet():
 
 def test_one_seed_finds_the_whole_fleet_and_its_dead(fleet):
     assert [host["cache_bytes"] for host in fleet.status()["hosts"]] == [32 * MiB] * 2
-    fleet.cli("doctor", "--socket", f"{fleet.dir}/host-1.sock")
+    fleet.cli("doctor", "--socket", f"{fleet.dir}/sockets/host-1.sock")
     configured = Path(fleet.config)
-    configured.write_text(configured.read_text().replace("[host]", '[host]\nsocket = "host-0.sock"'))
+    configured.write_text(configured.read_text().replace("[host]", '[host]\nsocket = "sockets/host-0.sock"'))
     fleet.cli("doctor")
 
     fleet.stop("host-1")

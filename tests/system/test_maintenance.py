@@ -108,7 +108,7 @@ def test_a_lost_host_is_told_from_the_machine_that_took_its_name(cluster, donors
     cluster.kill("host0")
     lost.process.kill()
     shutil.rmtree(cluster.dir / "host0.identity")
-    shutil.rmtree(cluster.dir / "run/host0.state")
+    shutil.rmtree((cluster.dir / "run/host0.state").resolve())
     for donor in ["donor0", "donor1", "donor2"] * donors_restart:
         cluster.kill(donor)
     cluster.up()

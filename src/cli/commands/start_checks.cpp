@@ -5,6 +5,7 @@
 
 #include "admin/operators.h"
 #include "base/directories.h"
+#include "base/names.h"
 #include "base/units.h"
 #include "cli/machine.h"
 #include "cli/settings/daemon_settings.h"
@@ -15,6 +16,7 @@
 #include "host/daemon/processes/other_releases.h"
 #include "host/daemon/processes/recorded_runs.h"
 #include "host/state/state_dir.h"
+#include "host/state/state_place.h"
 #include "net/udp_socket.h"
 
 namespace farfence::cli {
@@ -55,7 +57,7 @@ std::optional<uint32_t> present_holder(const fs::path& state_dir, std::string_vi
   const auto runs = host::recorded_runs(state_dir);
   if (!runs || runs->empty()) return std::nullopt;
   for (const host::RecordedRun& run : *runs) {
-    if (run.record && run.record->has_standing && run.record->spec.name.view() == reservation &&
+    if (run.record && run.record->has_standing && same_name(run.record->spec.name.view(), reservation) &&
         run.record->owner != 0)
       return run.record->owner;
   }
@@ -163,6 +165,9 @@ bool is_read_only(const fs::path& path) { return access(path.c_str(), W_OK) != 0
 
 Result<> prepare_start(const Settings& settings, host::HostOptions& options) {
   FARFENCE_TRY(prepare_node(settings, options));
+  const auto state = host::StatePlace::find(options.state_dir, options.socket_path);
+  FARFENCE_TRY(of_option(settings, "state-dir", state));
+  options.state_dir = state->present;
   FARFENCE_TRY(prepare_cache(settings, options));
   FARFENCE_TRY(check_kernel());
   FARFENCE_TRY(check_userfaultfd().and_then(host::try_out_kernel));
@@ -174,7 +179,7 @@ Result<> prepare_start(const Settings& settings, host::HostOptions& options) {
       of_option(settings, "state-dir", writable_directory_for(options.state_dir).and_then(require_tmpfs)));
   const host::Places places{options.identity_dir, options.state_dir, options.listen, options.socket_path};
   FARFENCE_TRY(host::StateDir::check(places));
-  if (!settings.flag("check-config")) return {};
+  if (!settings.flag("check-config")) return state->settle().map([&] { options.state_dir = state->safe; });
   FARFENCE_TRY(check_room_for_first_start(settings, places));
   // A start checks these once it has locked the state.
   FARFENCE_TRY(host::StateDir::check_socket(places));

@@ -13,9 +13,12 @@
 #include "channel/attach.h"
 #include "cli/local/process.h"
 #include "crypto/key_file.h"
+#include "donor/keeper.h"
 #include "donor/store/migration.h"
 #include "donor/store/store_file.h"
+#include "host/state/second_names.h"
 #include "host/state/state_dir.h"
+#include "host/state/state_place.h"
 #include "net/address.h"
 
 namespace farfence {
@@ -56,6 +59,18 @@ fs::path path_after(std::string_view flag, const std::vector<std::string>& words
     if (word.starts_with(flag)) path = fs::path("/") / word.substr(flag.size());
   }
   return path;
+}
+
+// The cluster's own goes whole, however damaged it is, also where it is kept beside the runtime directory.
+void discard_state(const std::vector<std::string>& words, const fs::path& identity_dir,
+                   const fs::path& runtime_dir) {
+  const fs::path state_dir = path_after("--state-dir=", words);
+  host::StateDir::discard(state_dir, identity_dir);
+  const auto place = host::StatePlace::find(state_dir, path_after("--socket=", words));
+  if (place && state_dir.parent_path() == runtime_dir && is_our_runtime_dir(runtime_dir)) {
+    fs::remove_all(place->safe);
+    host::SecondNames(place->safe).remove({});
+  }
 }
 
 // The directory may have been moved since its path was noted. A running node knows where to.
@@ -168,14 +183,14 @@ Result<> LocalCluster::prepare() {
 }
 
 void LocalCluster::dismantle() {
-  if (is_our_runtime_dir(runtime_dir)) fs::remove_all(runtime_dir);
-  if (fs::is_symlink(dir / "run")) fs::remove(dir / "run");
   for (const LocalNode& node : nodes) {
     const fs::path identity_dir = dir / (node.name + ".identity");
     // Without its key, a state would only keep the next daemon from starting.
-    host::StateDir::discard(path_after("--state-dir=", command_line(node)), identity_dir);
+    if (node.is_host()) discard_state(command_line(node), identity_dir, runtime_dir);
     fs::remove_all(identity_dir);
   }
+  if (is_our_runtime_dir(runtime_dir)) fs::remove_all(runtime_dir);
+  if (fs::is_symlink(dir / "run")) fs::remove(dir / "run");
   if (std::exchange(made_key, false)) fs::remove(key_path());
   if (std::exchange(made_admission_key, false)) fs::remove(admission_key_beside(key_path()));
   runtime_dir.clear();
@@ -188,6 +203,7 @@ void LocalCluster::discard_pages(const LocalNode& node) const {
   if (node.is_host())
     return host::StateDir::discard(path_after("--state-dir=", words), path_after("--identity-dir=", words));
   const fs::path path = store_of(node);
+  donor::Keeper(path, node.address).let_go();
   if (path == runtime_path(node, ".store")) fs::remove(path);  // However damaged it is.
   const Fd file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   if (file && flock(file.get(), LOCK_EX | LOCK_NB) == 0 && fs::is_regular_file(path) &&

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <sstream>
 
+#include "host/state/second_names.h"
+
 namespace farfence::host {
 namespace {
 
@@ -40,7 +42,10 @@ Result<RunFile> RunFile::create(const fs::path& state_dir, uint64_t number, cons
   RunFile file(state_dir, number);
   if (mkdir(file.dir_.c_str(), 0700) == 0)
     file.terms_ = Fd(open((file.dir_ / kTermsName).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  if (file.terms_ && pwrite(file.terms_.get(), &record, sizeof record, 0) == sizeof record) return file;
+  if (file.terms_ && pwrite(file.terms_.get(), &record, sizeof record, 0) == sizeof record) {
+    SecondNames(state_dir).add(file.dir_.filename() / kTermsName);
+    return file;
+  }
   auto failure = fail_errno("cannot record the run in the state-dir {}", state_dir.string());
   file.remove();
   return failure;
@@ -61,6 +66,14 @@ Result<std::vector<RunFile>> RunFile::existing(const fs::path& state_dir) {
   return files;
 }
 
+std::vector<fs::path> RunFile::terms_in(const fs::path& state_dir) {
+  std::vector<fs::path> names;
+  for (const RunFile& file : existing(state_dir).value_or(std::vector<RunFile>())) {
+    if (file.terms_) names.push_back(file.dir_.filename() / kTermsName);
+  }
+  return names;
+}
+
 std::optional<RunRecord> RunFile::read() const {
   RunRecord record;
   if (pread(terms_.get(), &record, sizeof record, 0) != sizeof record) return std::nullopt;
@@ -76,6 +89,7 @@ void RunFile::remove() const {
   std::error_code left_for_the_next_daemon;
   fs::remove(dir_ / kTermsName, left_for_the_next_daemon);
   fs::remove_all(dir_, left_for_the_next_daemon);
+  SecondNames(dir_.parent_path()).remove(dir_.filename());
 }
 
 fs::path RunFile::path_of(ProcessId holder) const {

@@ -40,6 +40,8 @@ class RunFile {
                                 const RunRecord& record);
   // Oldest first. Changes nothing.
   static Result<std::vector<RunFile>> existing(const std::filesystem::path& state_dir);
+  // The files that have their records, relative to `state_dir`.
+  static std::vector<std::filesystem::path> terms_in(const std::filesystem::path& state_dir);
 
   [[nodiscard]] uint64_t number() const { return number_; }
   // Empty if its daemon was killed while it made or removed the file.

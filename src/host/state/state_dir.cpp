@@ -9,6 +9,7 @@
 #include "crypto/key_agreement.h"
 #include "crypto/key_file.h"
 #include "host/state/living_programs.h"
+#include "host/state/second_names.h"
 
 namespace farfence::host {
 namespace {
@@ -149,6 +150,7 @@ void StateDir::discard(const fs::path& state_dir, const fs::path& identity_dir) 
   for (const auto& entry : fs::directory_iterator(state_dir)) {
     if (is_of_a_program(entry)) fs::remove_all(entry.path());
   }
+  SecondNames(state_dir).discard(state->boot);
   fs::remove(state_dir / kHostRecordName);
   fs::remove(state_dir / DaemonLock::kFileName);
 }
@@ -157,6 +159,7 @@ Result<> StateDir::check(const Places& places) {
   FARFENCE_TRY(DaemonLock::check(places.identity_dir));
   FARFENCE_TRY(DaemonLock::check(places.state_dir));
   FARFENCE_TRY(check_cannot_be_renamed(places.state_dir));
+  if (SecondNames::to_go_back_to(places)) return {};
   FARFENCE_TRY(plan(places, [](const fs::path&) -> Result<Key> { return random_value<Key>(); }));
   return {};
 }
@@ -182,6 +185,8 @@ Result<StateDir> StateDir::open(const Places& places) {
   StateDir state;
   state.dir_ = places.state_dir;
   FARFENCE_TRY(state.lock(places));
+  if (const auto kept = SecondNames::to_go_back_to(places))
+    FARFENCE_TRY(kept->bring_back_to(places.state_dir));
   auto succession = plan(places, create_key_file);
   FARFENCE_TRY(succession);
   state.succession_ = std::move(*succession);
@@ -204,6 +209,10 @@ Result<StateDir> StateDir::open(const Places& places) {
   // Donors would take the counts of a restored backup for those of a machine that was set back.
   if (changed_at == Duration() || changed_at != state.host().changed_at.load())
     state.host().histories.begin_afresh();
+  SecondNames(places.state_dir).match_state();
+  if (const auto before = last_state_dir(places);
+      before && SecondNames(*before).folder() != SecondNames(places.state_dir).folder())
+    SecondNames(*before).discard(state.succession_.boot);
   state.host().changed_at = last_change_in(places.state_dir);
   const Custody custody = custody_of(places.state_dir);
   state.host().custody.device = custody.device;
@@ -235,10 +244,14 @@ Result<> StateDir::name_record(int file, const ClientRecord& client) const {
   if (linkat(AT_FDCWD, unnamed.c_str(), AT_FDCWD, path_of(client).c_str(), AT_SYMLINK_FOLLOW) != 0) {
     return fail_errno("cannot save a page table in {}", dir_.string());
   }
+  SecondNames(dir_).add(path_of(client).filename());
   return {};
 }
 
-void StateDir::remove_record(const ClientRecord& client) const { unlink(path_of(client).c_str()); }
+void StateDir::remove_record(const ClientRecord& client) const {
+  SecondNames(dir_).remove(path_of(client).filename());
+  unlink(path_of(client).c_str());
+}
 
 std::vector<fs::path> StateDir::record_paths(const fs::path& state_dir) {
   std::vector<fs::path> paths;

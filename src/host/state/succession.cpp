@@ -139,7 +139,10 @@ Result<> check_no_other_programs(const Succession& next, const Site& here,
 // Only the count of starts may differ. That can fall behind, as it does when identity-dir is restored.
 bool is_noted_already(const Places& places, LastStart start) {
   const auto last = read_last_start(places.identity_dir).value_or(std::nullopt);
-  if (last) start.incarnation = last->incarnation;
+  if (!last) return false;
+  start.incarnation = last->incarnation;
+  if (std::error_code absent; fs::equivalent(last->site.state_dir.view(), places.state_dir, absent))
+    start.site.state_dir = last->site.state_dir;  // It has moved, and left a link.
   return last == start;
 }
 
@@ -214,6 +217,11 @@ Result<Succession> plan_succession(const Places& places, const Key& key,
 
 bool has_noted_a_start(const Places& places) {
   return access((places.identity_dir / kLastStartName).c_str(), F_OK) == 0;
+}
+
+std::optional<fs::path> last_state_dir(const Places& places) {
+  const auto last = read_last_start(places.identity_dir).value_or(std::nullopt);
+  return last ? std::optional<fs::path>(last->site.state_dir.view()) : std::nullopt;
 }
 
 // It is overwritten in place, since a full disk must not keep programs waiting. Only the first is drafted

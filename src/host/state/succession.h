@@ -47,5 +47,6 @@ Result<Succession> plan_succession(const Places& places, const Key& key,
 // Tells the next start of this one, before any donor hears of it.
 Result<> note_start(const Places& places, const Boot& boot);
 bool has_noted_a_start(const Places& places);
+std::optional<std::filesystem::path> last_state_dir(const Places& places);
 
 }  // namespace farfence::host

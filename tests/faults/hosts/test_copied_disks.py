@@ -14,7 +14,7 @@ import pytest
 import store
 from local_cluster import MiB, execute, wait_until
 from record import PATIENCE
-from runs import ask, next_line, restart_host, shell, start_host, tell
+from runs import ask, next_line, remove_second_names, restart_host, shell, start_host, tell
 from hosts.test_identity import KERNEL_BOOT, Machines
 from repair.test_rescue import await_rescue, count_copies, destroy
 from stores import test_misplaced_pages as misplaced
@@ -154,13 +154,14 @@ def test_clones_that_first_started_at_their_images_address_free_nothing(rig):
 
 
 def copy_state_between_writes(rig, kill=True):
-    """Then kills the daemon, unless told not to."""
+    """Then kills the daemon, unless told not to. The original has no second names."""
     program = rig.start([sys.executable, "-c", MARKER], limit="8M")
     assert next_line(program) == "ready"
     original, copy = rig.state("host0"), rig.memory / "backup"
     assert ask(program, "write") == RIGHT
     execute(["cp", "--archive", "--sparse=always", original, copy])
     assert ask(program, "write") == RIGHT
+    remove_second_names(original)
     if kill:
         rig.kill("host0")
     return program, original, copy
@@ -246,13 +247,14 @@ def test_a_state_from_before_an_allocation_is_not_served(rig):
     execute(["cp", "--archive", "--sparse=always", rig.state("host0"), backup])
     assert ask(program, "allocate") == RIGHT
     rig.kill("host0")
+    remove_second_names(rig.state("host0"))
     execute(["cp", "--archive", "--sparse=always", *backup.iterdir(), rig.state("host0")])
     assert start_host(rig) is None
     assert "an old copy" in rig.logs()["host0"], f"served from an old state: {ask(program, 'read')}"
     assert program.wait(PATIENCE) == -signal.SIGKILL
 
 
-def restore_state_and_identity_after(rig, step):
+def restore_state_and_identity_after(rig, step, second_names=False):
     """Both are backed up, and later restored, while the daemon is stopped in order."""
     rig.kill("host0", signal_number=signal.SIGTERM)
     disk, state = rig.image_of("host0"), rig.memory / "backup"
@@ -261,6 +263,8 @@ def restore_state_and_identity_after(rig, step):
     outcome = step()
     rig.kill("host0", signal_number=signal.SIGTERM)
     shutil.rmtree(rig.state("host0"))
+    if not second_names:
+        remove_second_names(rig.state("host0"))
     assert start_host(rig, identity_dir=disk, state_dir=state) is None
     return outcome
 
@@ -273,7 +277,7 @@ def test_a_state_and_an_identity_from_one_backup_serve_no_old_page(rig):
     assert program.wait(PATIENCE) == -signal.SIGKILL
 
 
-def reader_that_a_restored_state_lacks(rig, backup_is_of):
+def reader_that_a_restored_state_lacks(rig, backup_is_of, second_names=False):
     def start_program():
         if backup_is_of == "an earlier boot":
             rig.restart("host0", empty=True)
@@ -283,7 +287,7 @@ def reader_that_a_restored_state_lacks(rig, backup_is_of):
         assert ask(program, "write") == RIGHT
         return program
 
-    program = restore_state_and_identity_after(rig, start_program)
+    program = restore_state_and_identity_after(rig, start_program, second_names)
     with contextlib.suppress(BrokenPipeError):
         os.write(program.stdin.fileno(), b"read\n")
     return program
@@ -299,6 +303,7 @@ def test_a_program_that_a_restored_state_lacks_is_not_left_waiting(rig, backup_i
 
 @pytest.mark.known_bug("program-younger-than-the-state-waits", shows="ended with status -9")
 def test_such_a_program_keeps_its_pages(rig):
+    """The second names were lost with the state."""
     answer = next_line(reader_that_a_restored_state_lacks(rig, "this boot"))
     assert answer == RIGHT, answer
 

@@ -268,7 +268,7 @@ def test_a_state_can_be_moved_back_after_a_start_that_failed(rig):
 
 
 def test_the_socket_changes_only_once_its_programs_have_ended(rig):
-    program, other = shell(rig, "waiting"), rig.memory / "other.sock"
+    program, other = shell(rig, "waiting"), rig.socket().with_name("other.sock")
     check = [*rig.command_of("host0", socket=other), "--check-config"]
     assert "keep that socket" in execute(check, check=False).stderr
     rig.kill("host0")

@@ -62,7 +62,8 @@ def test_a_keeper_that_ends_is_replaced(stranded):
     for donor in map(stranded.pid, stranded.donors):
         [first] = keepers_of(donor)
         os.kill(first, signal.SIGTERM)
-        wait_until(lambda: [pid for pid in keepers_of(donor) if pid != first and not os.path.exists(f"/proc/{pid}/fd/1")])
+        wait_until(lambda: [pid for pid in set(keepers_of(donor)) - {first}
+                            if Path(f"/proc/{pid}/comm").read_text().startswith("keeper-")])
     stranded.kill(*stranded.donors)
     check_program(stranded)
 
@@ -71,8 +72,8 @@ def test_a_keeper_that_ends_is_replaced(stranded):
 def test_donors_are_killed_while_they_move_their_stores(stranded, write):
     for donor, path in stranded.paths.items():
         pid = stranded.pid(donor)
-        stranded.spawn(["strace", "--output=/dev/null", "--trace=pwrite64", f"--inject=pwrite64:signal=KILL:when={write}",
-                        f"--attach={pid}"])
+        stranded.spawn(["strace", "--output=/dev/null", "--trace=pwrite64",
+                        f"--inject=pwrite64:signal=KILL:when={write}", f"--attach={pid}"])
         wait_until(lambda: "TracerPid:\t0" not in Path(f"/proc/{pid}/status").read_text())
         daemon = stranded.daemon(donor)
         stranded.kill(donor, signal_number=signal.SIGTERM)

@@ -1,0 +1,43 @@
+// Each file of the state has a second name, in .NAME.link beside the state-dir. Whatever deletes the state,
+// or replaces its files with a backup's, then only takes their first names, and the next daemon gives those
+// back.
+//
+// No start depends on them. They are missing where that folder cannot be made on the same mount, and an
+// earlier release does not keep them up.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/result.h"
+#include "host/state/succession.h"
+
+namespace farfence::host {
+
+class SecondNames {
+ public:
+  explicit SecondNames(const std::filesystem::path& state_dir);
+  // Those that living programs need, if the state-dir lacks their files and has no later ones.
+  static std::optional<SecondNames> to_go_back_to(const Places& places);
+
+  // For a file that has just been made in the state-dir, or for an entry there that is about to go.
+  void add(const std::filesystem::path& name) const;
+  void remove(const std::filesystem::path& name) const;
+
+  // These need the state's lock, and can be cut short at any step.
+  [[nodiscard]] Result<> bring_back_to(const std::filesystem::path& state_dir) const;
+  void match_state() const;
+  // If they are of that boot, whose state is now elsewhere or is given up.
+  void discard(const Boot& boot) const;
+
+  [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
+
+ private:
+  [[nodiscard]] bool is_ours() const;
+  [[nodiscard]] std::optional<FoundState> state() const;
+
+  std::filesystem::path state_dir_;
+  std::filesystem::path folder_;
+};
+
+}  // namespace farfence::host

@@ -1,0 +1,26 @@
+// Where a host keeps its state, which has the key of every process and the token of every run.
+//
+// Containers mount the socket's folder, and keep that mount when the daemon is upgraded. So a state-dir in
+// that folder is kept beside it: /run/farfence/state at /run/farfence-state. A link takes its place, which
+// leads nowhere in a container, and by which an earlier release finds the state.
+#pragma once
+
+#include <filesystem>
+
+#include "base/result.h"
+
+namespace farfence::host {
+
+struct StatePlace {
+  // Changes nothing. Fails if the state is in the socket's folder, and cannot leave it.
+  static Result<StatePlace> find(const std::filesystem::path& state_dir, const std::filesystem::path& socket);
+
+  // Puts the state at `safe`. It moves in one step, and only while no daemon is using it.
+  [[nodiscard]] Result<> settle() const;
+
+  std::filesystem::path present;
+  std::filesystem::path safe;
+  std::filesystem::path link;  // Empty if state-dir is safe as it is.
+};
+
+}  // namespace farfence::host
