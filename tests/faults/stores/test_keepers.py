@@ -1,6 +1,7 @@
 """A store that cannot be put at its path outlasts its donor's process."""
 
 import os
+import shlex
 import shutil
 import signal
 from pathlib import Path
@@ -8,7 +9,7 @@ from pathlib import Path
 import pytest
 
 import store
-from local_cluster import execute, process_state, wait_until
+from local_cluster import ROOT, execute, process_state, wait_until
 from repair.test_room_for_repair import mount_tmpfs, move_stores
 from runs import ask
 from service_manager import ServiceManager
@@ -102,6 +103,44 @@ def test_a_unit_whose_store_systemd_holds_does_not_stay_down_for_a_bad_setting(p
             pair.kill("donor0", signal_number=stop)
             assert execute(mistaken, check=False).returncode == status
             pair.revive("donor0")
+
+
+@pytest.mark.guest("6.12")
+def test_under_systemd_itself_a_store_outlasts_a_kill_a_bad_setting_and_a_stop(mount_tmpfs, make_rig, monkeypatch):
+    rig, path = make_rig(donors=2, donor_mib=16, polling_cores=0), mount_tmpfs(24) / "store"
+    rig.kill("donor0")
+    script, unit = rig.dir / "donor.sh", Path("/run/user/0/systemd/user/donor.service")
+    unit.parent.mkdir(parents=True)
+    Path("/run/systemd/system").mkdir(parents=True)
+    shipped = (ROOT / "packaging/systemd/farfence-donor.service").read_text()
+    unit.write_text(shipped.replace("ExecStart=farfence donor", f"ExecStart=/bin/sh {script}"))
+    monkeypatch.setenv("XDG_RUNTIME_DIR", "/run/user/0")
+    rig.spawn(["/lib/systemd/systemd", "--user"])
+    wait_until(Path("/run/user/0/systemd/private").exists)
+
+    def systemctl(*words):
+        return execute(["systemctl", "--user", *words, "donor"]).stdout
+
+    def configure(size):
+        script.write_text("exec " + shlex.join(map(str, rig.command_of("donor0", store=path, size=size))))
+
+    configure("16M")
+    systemctl("start")
+    before = rig.report_of("donor0")
+    os.kill(before["pid"], signal.SIGSTOP)
+    wait_until(lambda: process_state(before["pid"]) == "T")
+    store.second_name(path).unlink()
+    path.unlink()
+    os.kill(before["pid"], signal.SIGCONT)
+    rig.wait_for(lambda status: rig.entry(status, "donor0")["state"] == "draining")
+    configure("much")
+    os.kill(before["pid"], signal.SIGKILL)
+    wait_until(lambda: int(systemctl("show", "--value", "--property=NRestarts")) >= 2, what="the unit to keep trying")
+    systemctl("stop")
+    configure("16M")
+    systemctl("start")
+    assert rig.report_of("donor0")["identity"] == before["identity"]
+    systemctl("stop")
 
 
 @pytest.mark.known_bug("nameless-stores-die-with-their-donors", shows="lost its pages")
