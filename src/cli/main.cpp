@@ -168,8 +168,7 @@ int dispatch(std::vector<std::string> words) {
   return finish(command->run(invocation));
 }
 
-// A donor's unit stays down after kExitUsage, and systemd then closes what may be all that is left of a
-// store.
+// A donor's unit stays down after kExitUsage, and systemd then closes what may be a store's last descriptor.
 int run_words(const std::vector<std::string>& words) {
   if (words.size() == 2 && words.front() == donor::Keeper::kCommand) donor::Keeper::become(words.back());
   const int status = dispatch(words);

@@ -32,8 +32,7 @@ bool write_whole(const Fd& file, Bytes piece, off_t start) {
   return pwrite(file.get(), piece.data(), piece.size(), start) == std::ssize(piece);
 }
 
-// Shows `take` each piece within `length` that is no hole, and where it starts. False if that, or reading,
-// fails.
+// Shows `take` each piece of data within `length`, and where it starts. False if that, or reading, fails.
 bool read_pieces(const Fd& file, size_t length, const std::function<bool(Bytes, off_t)>& take) {
   const auto in_use = static_cast<off_t>(length);
   std::vector<std::byte> piece(kHugePageBytes);

@@ -1,6 +1,5 @@
 // Each file of the state has a second name, in .NAME.link beside the state-dir. Whatever deletes the state,
-// or replaces its files with a backup's, then only takes their first names, and the next daemon gives those
-// back.
+// or replaces its files with a backup's, takes only their first names, which the next daemon gives back.
 //
 // No start depends on them. They are missing where that folder cannot be made on the same mount, and an
 // earlier release does not keep them up.

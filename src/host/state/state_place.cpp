@@ -63,10 +63,8 @@ Result<StatePlace> place_beside(const fs::path& folder, const fs::path& exposed)
       !folder.has_relative_path()) {
     return fail(
         "{} is in the socket's folder, so any container that mounts that could read every program's keys, "
-        "and "
-        "it cannot move out by itself. Choose a place outside {}, and move any state there while the daemon "
-        "is "
-        "stopped",
+        "and it cannot move out by itself. Choose a place outside {}, and move any state there while the "
+        "daemon is stopped",
         exposed.string(), folder.string());
   }
   if (struct stat status{};

@@ -82,7 +82,7 @@ def test_a_stuck_program_stops_a_first_start_only_of_its_own_host(make_rig):
         wait_in(program, "mprotect")
 
         def check_first_start(**changes):
-            words = rig.command_of("host0", state_dir=rig.memory / "new", socket=rig.socket().with_name("new.sock"), **changes)
+            words = rig.command_of("host0", state_dir=rig.memory / "new", socket=rig.socket(1), **changes)
             return execute([*words, "--check-config"], check=False).stderr
 
         assert "running program" not in check_first_start(identity_dir=rig.dir / "another")

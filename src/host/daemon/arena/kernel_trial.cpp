@@ -48,8 +48,7 @@ Result<> try_taking_a_descriptor() {
   if (!taken && word_in("/proc/sys/kernel/yama/ptrace_scope") == "3") {
     return fail(
         "kernel.yama.ptrace_scope is 3, so the host could take no program's descriptors; set it to 2 or "
-        "less, "
-        "which takes a reboot");
+        "less, which takes a reboot");
   }
   return require(static_cast<bool>(taken), "take descriptors with pidfd_getfd");
 }
