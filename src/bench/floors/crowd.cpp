@@ -64,8 +64,11 @@ class BareHost {
     pause_for(kSettle);
     const Histogram before = all_times();
     pause_for(crowd_.duration);
+    await("the floor's first miss", [&] {  // On crowded cores, a short turn can end without one.
+      check();
+      return all_times().count() > before.count();
+    });
     Histogram times = all_times();
-    check();
     return times -= before;
   }
 
