@@ -59,6 +59,7 @@ def test_donor_failures_lose_nothing():
     assert all(workload["wrong_reads"] == 0 and workload["accesses"] > 0 for workload in workloads_of(results))
 
 
+@pytest.mark.timed
 def test_a_full_host_reports_each_phase_against_its_floor():
     results = bench("full-host", "--services", "2", "--size", "16M", "--scans", "3", "--scan-size", "64M",
                     "--duration", "600ms", "--seed", "1")

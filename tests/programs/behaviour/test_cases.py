@@ -20,7 +20,8 @@ ALLOCATORS = ["libjemalloc.so.2", find_library("mimalloc") or "libmimalloc.so.2"
 # The program's inline calls have it paged from its start. These cases start others, which would stay small.
 WITH_PAGED_CHILDREN = "Exec|Spawning|Vfork|OwnListWhoseHeadIsFar"
 MAX_MAP_COUNT = int(Path("/proc/sys/vm/max_map_count").read_text())
-KNOWN_BUGS = {
+MARKS = {
+    "Heap.TrimmingHarmsNoBlockAndLeavesCallocItsZeros": pytest.mark.timed,
     "RealTimeSignal.InterruptsNobodyIfItIsIgnored": pytest.mark.known_bug(
         "ignored-signal-under-own-filter", shows="an ignored signal interrupted a call", depends_on_timing=True),
     "FirstInlineHandler.WaitsForACallThatIsUnderWay": pytest.mark.known_bug(
@@ -81,7 +82,7 @@ def stopped_loudly(result, killed_with_a_reason):
     return "farfence" in result.stderr or (killed_with_a_reason and result.returncode == -signal.SIGKILL)
 
 
-@pytest.mark.parametrize("case", [pytest.param(case, marks=KNOWN_BUGS.get(case, ())) for case in list_cases()])
+@pytest.mark.parametrize("case", [pytest.param(case, marks=MARKS.get(case, ())) for case in list_cases()])
 def test_case(case, request, tmp_path):
     assert_passed(run_cases(case, tmp_path))
     cluster = request.getfixturevalue("slow_cluster" if case.endswith("/moving") else "fast_cluster")
@@ -110,6 +111,7 @@ def test_case_without_what_linux_6_12_lacks(case, fast_cluster, tmp_path):
     assert_passed(run_cases(case, tmp_path, LINUX_6_12 + fast_cluster.prefix(limit=QUOTA), QUOTA_BYTES=str(QUOTA)))
 
 
+@pytest.mark.timed
 def test_jemalloc_that_purges_at_once(fast_cluster, tmp_path):
     """Its calloc relies on the zeros."""
     preload = ["sh", "-c", 'LD_PRELOAD=$LD_PRELOAD:libjemalloc.so.2 exec "$@"', "sh"]
@@ -119,6 +121,7 @@ def test_jemalloc_that_purges_at_once(fast_cluster, tmp_path):
 
 @pytest.mark.parametrize("order", ["{}:$LD_PRELOAD", "$LD_PRELOAD:{}"], ids=["before", "after"])
 @pytest.mark.parametrize("allocator", ALLOCATORS)
+@pytest.mark.timed
 def test_own_allocator(allocator, order, fast_cluster, tmp_path):
     cases = "Heap.*:Malloc.*/evicted:Fork.BothSidesWriteTheSamePages/evicted"
     preload = ["sh", "-c", f'LD_PRELOAD={order.format(allocator)} exec "$@"', "sh"]
