@@ -343,6 +343,22 @@ class Rig(Cluster):
 
         wait_until(is_whole, PATIENCE, what="the fleet to be whole")
 
+    def await_members(self):
+        """Until each donor has every other node on disk, and each host every donor."""
+        wait_until(lambda: all(self.members_on_disk(donor) == set(self.others(donor)) for donor in self.donors)
+                   and all(self.members_on_disk(host) == set(self.donors) for host in self.hosts),
+                   what="the nodes to know each other")
+
+    def await_heartbeat(self, host, donor):
+        """Until the donor has had one from now on."""
+        def heard_at():
+            asked_at = time.monotonic()
+            [seen] = [each for each in self.report_of(donor)["hosts"] if each["address"] == self.address(host)]
+            return asked_at - seen["seconds_since_heard"]
+
+        began = time.monotonic()
+        wait_until(lambda: heard_at() > began, what=f"a heartbeat from {host} to {donor}")
+
     def outlast_grace(self):
         time.sleep(GRACE + 1)
 

@@ -62,6 +62,12 @@ def waits_for_a_page(task):
     return False
 
 
+def is_in_a_call(pid):
+    """Such a thread blocks every signal that has a handler."""
+    status = Path(f"/proc/{pid}/status").read_text()
+    return "SigBlk:\tffff" in status and "State:\tR" not in status
+
+
 def read_unless_gone(paths, read):
     for path in paths:
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import BUILD, wait_until, waits_for_a_page
+from local_cluster import BUILD, is_in_a_call, wait_until, waits_for_a_page
 from test_library import python
 
 PRELUDE = """
@@ -27,12 +27,6 @@ def start_without_daemon(cluster, source, prefix=(), setup=""):
     cluster.kill("host0")
     print(file=program.stdin, flush=True)
     return program
-
-
-def is_in_a_call(pid):
-    """Such a thread blocks every signal that has a handler."""
-    status = Path(f"/proc/{pid}/status").read_text()
-    return "SigBlk:\tffff" in status and "State:\tR" not in status
 
 
 def assert_sigterm_ends(program):

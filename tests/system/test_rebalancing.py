@@ -34,7 +34,7 @@ def test_an_even_fleet_is_left_alone(make_cluster):
     cluster = make_cluster(donors=4, cache="64M", donor_size="1G")
     Holder(cluster, mib=112)
     cluster.wait_for(lambda status: max(loads(status)) - min(loads(status)) <= 16 << 20, timeout=120)
-    time.sleep(2)  # For moves that are under way.
-    before = loads(cluster.status())
+    time.sleep(2)  # The balancer may begin another round.
+    before = loads(cluster.wait_for(lambda status: sum(loads(status)) == 2 * status["hosts"][0]["committed_bytes"]))
     time.sleep(3)
     assert loads(cluster.status()) == before

@@ -171,7 +171,8 @@ def test_a_neighbour_that_keeps_forking_leaves_a_newcomer_its_share(make_rig):
     for _ in range(200):
         tell(server.process, "fork-sleeper 1000")
         tell(server.process, "shell sleep 0.1")
-    time.sleep(1.5)
+    for _ in range(2 * 15):  # At least a second and a half, so its first children have ended.
+        assert int(server.process.stdout.readline()) >= 0, "a fork failed"
     assert_comes_to(service(rig, 6).mib, 5.5, patience=10)
 
 

@@ -9,6 +9,7 @@ import pytest
 
 from actors import Actor
 from fleets import holds_within
+from local_cluster import is_in_a_call, wait_until, waits_for_a_page
 from record import CLIENTS, PATIENCE, await_ok
 from runs import tell
 
@@ -44,7 +45,8 @@ def test_sigterm_ends_a_process_whose_memory_call_waits_for_its_far_stack(rig):
     rig.kill("host0", signal_number=signal.SIGTERM)
     for program in programs:
         tell(program, "")
-    time.sleep(0.5)
+    wait_until(lambda: all(waits_for_a_page(program.pid) or is_in_a_call(program.pid) for program in programs),
+               what="each to wait for the daemon")
     for program in programs:
         program.terminate()
     assert holds_within(4, lambda: all(program.poll() for program in programs)), "some outlive SIGTERM"

@@ -8,6 +8,7 @@ from datetime import datetime
 import numpy as np
 
 import store
+from fleets import holds_within
 from holder import Holder
 from local_cluster import wait_until
 from record import PATIENCE
@@ -37,9 +38,13 @@ def drain_and_watch(cluster, paths, entry_in, clean=()):
     """
     def was_a_donor_silent(asked_at):
         answered_at = time.time()
-        time.sleep(0.5)  # The log is written a little later.
-        changes = re.findall(r"\[(.{23})\] \[info\] donor \S+ is (?:silent|late|up)", cluster.logs()["host0"][started:])
-        return any(asked_at - 1 < datetime.fromisoformat(at).timestamp() <= answered_at for at in changes)
+
+        def is_logged():
+            log = cluster.logs()["host0"][started:]
+            return any(asked_at - 1 < datetime.fromisoformat(at).timestamp() <= answered_at
+                       for at in re.findall(r"\[(.{23})\] \[info\] donor \S+ is (?:silent|late|up)", log))
+
+        return holds_within(10, is_logged)  # The log is written a little later.
 
     cluster.wait_for(lambda status: status["single_copy_bytes"] == 0)
     looks, started = [look(paths)], len(cluster.logs()["host0"])

@@ -233,7 +233,7 @@ def test_silent_name_servers_hold_up_no_restart(rig):
 
 def test_a_long_pause_of_the_daemon_kills_no_child(rig):
     started = forkers(rig)
-    time.sleep(0.5)
+    wait_until(lambda: rig.report_of("host0")["ended"], what="the first children to end")
     rig.pause("host0")
     time.sleep(11)
     rig.resume("host0")

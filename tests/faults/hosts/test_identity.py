@@ -168,6 +168,7 @@ def test_an_idle_hosts_backup_in_a_container_frees_nothing_while_the_daemon_is_a
     rig.start_under(["unshare", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c",
                      'mount -t tmpfs none "$0" && exec "$@"', rig.state("host0")], twin)
     wait_until(lambda: f"listens on {rig.address('host0')}" in rig.logs()[twin])
+    wait_until(lambda: rig.logs()[twin].count("is up") >= len(rig.donors))
     time.sleep(3)  # It looks for strays as soon as donors answer.
     rig.kill(twin)
     wait_until(lambda: start_host(rig) is None)

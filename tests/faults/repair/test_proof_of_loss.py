@@ -1,7 +1,5 @@
 """No page is called lost while a donor that is not forgotten may have it."""
 
-import time
-
 import pytest
 
 import store
@@ -35,7 +33,7 @@ def test_two_donors_swap_addresses_during_a_repair(make_rig):
         rig.configure(donor, listen=place)
         rig.revive(donor)
     rig.resume("donor0")
-    time.sleep(1)  # For the syncs under way to end.
+    wait_until(lambda: rig.report_of("donor0")["syncs_pending"] == 0, PATIENCE, what="the syncs under way to end")
     rig.resume("host0")
     assert not rig.await_two_copies()["lost_bytes"], "pages are called lost"
     rig.verify()

@@ -207,7 +207,7 @@ class OneSeed(Rig):
 def test_donors_that_restart_after_their_only_seed_is_lost_find_each_other(own_network, make_cluster):
     rig = make_cluster(OneSeed, donors=3)
     rig.clean_recorder(size=48 * MiB)
-    rig.outlast_grace()  # The seed introduces them within a second.
+    rig.await_members()
     rig.kill("host0")
     destroy(rig, "donor0")
     rig.restart("donor1", "donor2")
@@ -216,7 +216,7 @@ def test_donors_that_restart_after_their_only_seed_is_lost_find_each_other(own_n
 
 def test_an_only_seed_that_was_forgotten_can_join_again(own_network, make_cluster):
     rig = make_cluster(OneSeed, donors=3)
-    rig.outlast_grace()
+    rig.await_members()
     destroy(rig, "donor0")
     by_another = flags(config="/dev/null", key_file=rig.dir / "key", seeds=[rig.address("donor1")])
     wait_until(lambda: farfence("forget", *by_another, "donor0", "--force", check=False).returncode == 0, PATIENCE)

@@ -1,7 +1,6 @@
 """A run gets all the room that it has reserved, and all that its limit allows."""
 
 import re
-import time
 
 import pytest
 
@@ -83,10 +82,8 @@ def test_a_host_that_boots_after_a_loss_leaves_a_paused_hosts_runs_their_room_fo
     rig = make_rig(donor_mib=96)
     await_memory(rig)
     Service(rig, "service", f"fill {int(mib_of(rig, 'latency_room')) - 4} 8", "read", limit="1M")
-    filled = time.monotonic()
     if counted:
-        wait_until(lambda: time.monotonic() - rig.report_of("donor2")["hosts"][0]["seconds_since_heard"] > filled,
-                   what="a heartbeat that counts all of that")
+        rig.await_heartbeat("host0", "donor2")
     rig.pause("host0")
     rig.restart("donor0", "donor1", empty=True)
     rig.add_host(cache="64M")

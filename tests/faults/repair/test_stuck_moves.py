@@ -46,7 +46,8 @@ def test_copies_make_way_for_a_write_after_a_host_crashed_beside_a_dead_donor(ma
     rig = make_rig(hosts=2, donor_mib=[8192, 8192, 7800], unbacked=True)
     victim = Actor(rig, "victim", "fill 24", limit="4M", host=1)
     lose(rig, "donor0", host="host1")
-    time.sleep(0.5)  # The host's next heartbeat counts its single copies.
+    for donor in rig.donors[1:]:
+        rig.await_heartbeat("host1", donor)  # It counts the host's single copies.
     rig.kill("host1")
     victim.kill()
     rig.start_node("host1", empty=True)

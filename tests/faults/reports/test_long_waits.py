@@ -101,7 +101,7 @@ def start_paused(rig, statement):
     """A program that carries out the statement once it is given a line."""
     program = rig.start([sys.executable, "-c", f"import mmap, os; print(flush=True); input(); {statement}"], name="own")
     program.stdout.readline()
-    time.sleep(0.5)
+    wait_until(lambda: "pipe_read" in Path(f"/proc/{program.pid}/wchan").read_text(), what="it to wait for its line")
     return program
 
 

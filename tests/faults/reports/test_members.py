@@ -11,11 +11,6 @@ from repair.test_rescue import OneSeed
 from reports.test_unseen_nodes import problem
 
 
-def await_saved(rig):
-    wait_until(lambda: all(rig.members_on_disk(donor) == set(rig.others(donor)) for donor in rig.donors)
-               and all(rig.members_on_disk(host) == set(rig.donors) for host in rig.hosts))
-
-
 def states(rig):
     status = rig.status()
     return {node["name"]: node["state"] for node in status["hosts"] + status["donors"]}
@@ -25,7 +20,7 @@ def states(rig):
 def test_a_dead_member_outlasts_every_reboot_until_it_is_forgotten(own_network, make_cluster, node):
     """The seed is away when it is forgotten, so it comes back with a stale file."""
     rig = make_cluster(OneSeed, donors=3, hosts=2, donor_mib=64)
-    await_saved(rig)
+    rig.await_members()
     rig.kill(node)
     others = rig.others(node)
     rig.restart(*others, empty=True)
@@ -47,7 +42,7 @@ def test_a_dead_member_outlasts_every_reboot_until_it_is_forgotten(own_network, 
 
 def test_a_rebooted_host_finds_the_donors_without_a_seed(own_network, make_cluster):
     rig = make_cluster(OneSeed, donors=3, donor_mib=128)
-    await_saved(rig)
+    rig.await_members()
     rig.kill("donor0")
     rig.restart("host0", empty=True)
     wait_until(lambda: rig.logs()["host0"].count("donor donor2 is up") >= 2)
@@ -55,7 +50,7 @@ def test_a_rebooted_host_finds_the_donors_without_a_seed(own_network, make_clust
 
 def test_a_donor_serves_on_a_full_disk_and_saves_the_members_once_it_can(make_rig):
     rig = make_rig(donors=2, donor_mib=64)
-    await_saved(rig)
+    rig.await_members()
     disk = rig.dir / "donor0.identity"
     rig.kill("donor0")
     execute(["mount", "-t", "tmpfs", "-o", "size=4k", "tmpfs", disk])
@@ -65,7 +60,7 @@ def test_a_donor_serves_on_a_full_disk_and_saves_the_members_once_it_can(make_ri
         status = rig.await_problem("MEMBERS_UNSAVED")
         assert "No space left" in problem(status, "MEMBERS_UNSAVED") and rig.entry(status, "donor0")["state"] == "up"
         (disk / "filler").unlink()
-        await_saved(rig)
+        rig.await_members()
         rig.wait_for(lambda status: status["health"] == "ok")
     finally:
         execute(["umount", "--lazy", disk])
@@ -73,7 +68,7 @@ def test_a_donor_serves_on_a_full_disk_and_saves_the_members_once_it_can(make_ri
 
 def test_a_donor_on_a_read_only_disk_still_remembers(own_network, make_cluster):
     rig = make_cluster(OneSeed, donors=2, donor_mib=64)
-    await_saved(rig)
+    rig.await_members()
     rig.kill("host0", "donor1")
     rig.wrap("donor0", ["unshare", "--mount", "sh", "-c", 'mount --bind --read-only "$0" "$0" && exec "$@"',
                         rig.dir / "donor0.identity"])
@@ -88,7 +83,7 @@ def test_a_donor_on_a_read_only_disk_still_remembers(own_network, make_cluster):
                  id="another fleet's")])
 def test_a_file_that_is_not_the_fleets_is_ignored(own_network, make_cluster, spoil, warning):
     rig = make_cluster(OneSeed, donors=2, donor_mib=64)
-    await_saved(rig)
+    rig.await_members()
     rig.kill("host0", "donor0", "donor1")
     [file] = (rig.dir / "donor0.identity").glob("members*.json")
     file.write_text(spoil(file.read_text()))
@@ -101,7 +96,7 @@ def test_a_host_daemon_that_starts_later_keeps_no_room_for_a_forgotten_donor(mak
     """Another donor misses the command."""
     rig = make_rig(donors=2, donor_mib=64)
     rig.add_donor(64)
-    await_saved(rig)
+    rig.await_members()
     rig.kill(rig.donors.pop())  # So it is no seed either.
     rig.pause("donor1")
     wait_until(lambda: rig.cli("forget", "donor2", "--force", check=False).returncode == 0, PATIENCE)

@@ -43,7 +43,8 @@ def test_memory_that_was_cleared_keeps_its_room_through_a_fork(make_rig):
 
 def test_discarding_whole_blocks_returns_their_room_though_they_are_empty(rig):
     job = Actor(rig, "job", "fill 128 8", "discard 1024 1024", commit="touch")
-    time.sleep(1)  # For the daemon to take note of those.
+    wait_until(lambda: sum(each["written_bytes"] for each in wait_until(rig.partitions)) < MiB,
+               what="the daemon to take note of those")
     job.do("discard 32768 32768")
     assert holds_within(3, lambda: committed_mib(rig, "job") <= 8), f"{committed_mib(rig, 'job')} MiB stay committed"
 
