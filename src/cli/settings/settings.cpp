@@ -41,7 +41,7 @@ Result<uint64_t> parse_size_option(const std::string& text) {
 }
 
 Result<std::string> parse_name(const std::string& written) {
-  const std::string text = trimmed(written);
+  std::string text = trimmed(written);
   if (plain_name(text).empty() || text.size() > Name::kCapacity || text.find('\0') != std::string::npos) {
     return fail("a name has 1 to {} bytes, none of them zero, and is not blank", Name::kCapacity);
   }
