@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <list>
 #include <thread>
 
 #include "base/proc_files.h"
@@ -15,20 +14,6 @@ namespace {
 constexpr Duration kBetweenLooks = 10ms;
 constexpr Duration kRelieveAfter = 20ms;
 constexpr Duration kStuckAfter = 1s;
-
-struct Looker {
-  std::shared_ptr<std::atomic<int>> pid;
-  SideThread thread;
-};
-
-std::mutex stuck_mutex;
-std::list<Looker> stuck_lookers;
-
-void leave_out_the_stuck(std::vector<int>& pids) {
-  const std::lock_guard lock(stuck_mutex);
-  stuck_lookers.remove_if([](const Looker& looker) { return looker.thread.has_ended(); });
-  for (const Looker& looker : stuck_lookers) std::erase(pids, looker.pid->load());
-}
 
 void leave_signals_to_others() {
   sigset_t all;
@@ -78,7 +63,18 @@ bool SideThread::await_end(Duration patience) {
   return true;
 }
 
-void look_into_each(std::vector<int> pids, std::function<void(int pid)> look) {
+Lookers& Lookers::common() {
+  static Lookers lookers;
+  return lookers;
+}
+
+void Lookers::leave_out_the_stuck(std::vector<int>& pids) {
+  const std::lock_guard lock(mutex_);
+  stuck_.remove_if([](const Looker& looker) { return looker.thread.has_ended(); });
+  for (const Looker& looker : stuck_) std::erase(pids, looker.pid->load());
+}
+
+void Lookers::look_into_each(std::vector<int> pids, std::function<void(int pid)> look) {
   leave_out_the_stuck(pids);
   struct Round {
     std::vector<int> pids;
@@ -98,13 +94,13 @@ void look_into_each(std::vector<int> pids, std::function<void(int pid)> look) {
     lookers.back().thread.await_end(kRelieveAfter);
   }
   lookers.remove_if([](Looker& looker) { return looker.thread.await_end(kStuckAfter); });
-  const std::lock_guard lock(stuck_mutex);
-  stuck_lookers.splice(stuck_lookers.end(), lookers);
+  const std::lock_guard lock(mutex_);
+  stuck_.splice(stuck_.end(), lookers);
 }
 
 std::vector<int> processes_that(std::vector<int> pids, std::function<bool(int pid)> test) {
   std::vector<int> passed;
-  for (const auto& [pid, passes] : look_into(std::move(pids), std::move(test))) {
+  for (const auto& [pid, passes] : Lookers::common().look_into(std::move(pids), std::move(test))) {
     if (passes) passed.push_back(pid);
   }
   return passed;

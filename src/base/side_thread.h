@@ -6,8 +6,10 @@
 #include <atomic>
 #include <functional>
 #include <future>
+#include <list>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <utility>
 #include <vector>
 
@@ -32,26 +34,44 @@ class SideThread {
   Instant waiting_since_ = kNever;
 };
 
-// Calls `look` for each process, and returns when those calls have ended or are stuck. It passes over a
-// process in which an earlier look is still stuck.
-void look_into_each(std::vector<int> pids, std::function<void(int pid)> look);
+// Looks into processes on threads on the side, and passes over one in which an earlier look of its own is
+// still stuck. Safe for any thread.
+class Lookers {
+ public:
+  // The set that serves whoever reads processes' memory or mappings, since those looks get stuck together.
+  static Lookers& common();
 
-// What each of those calls returned. A process that is stuck has no entry.
-template <typename Look>
-auto look_into(std::vector<int> pids, Look look) {
-  struct Shared {
-    std::mutex mutex;
-    std::map<int, std::invoke_result_t<Look, int>> seen;
-  };
-  const auto shared = std::make_shared<Shared>();
-  look_into_each(std::move(pids), [shared, look = std::move(look)](int pid) {
-    auto sight = look(pid);
+  // Calls `look` for each process, and returns when those calls have ended or are stuck.
+  void look_into_each(std::vector<int> pids, std::function<void(int pid)> look);
+
+  // What each of those calls returned. A process that is stuck has no entry.
+  template <typename Look>
+  auto look_into(std::vector<int> pids, Look look) {
+    struct Shared {
+      std::mutex mutex;
+      std::map<int, std::invoke_result_t<Look, int>> seen;
+    };
+    const auto shared = std::make_shared<Shared>();
+    look_into_each(std::move(pids), [shared, look = std::move(look)](int pid) {
+      auto sight = look(pid);
+      const std::lock_guard lock(shared->mutex);
+      shared->seen.emplace(pid, std::move(sight));
+    });
     const std::lock_guard lock(shared->mutex);
-    shared->seen.emplace(pid, std::move(sight));
-  });
-  const std::lock_guard lock(shared->mutex);
-  return std::exchange(shared->seen, {});
-}
+    return std::exchange(shared->seen, {});
+  }
+
+ private:
+  struct Looker {
+    std::shared_ptr<std::atomic<int>> pid;
+    SideThread thread;
+  };
+
+  void leave_out_the_stuck(std::vector<int>& pids);
+
+  std::mutex mutex_;
+  std::list<Looker> stuck_;
+};
 
 // Those that are seen to pass the test.
 std::vector<int> processes_that(std::vector<int> pids, std::function<bool(int pid)> test);

@@ -18,11 +18,11 @@ TEST(LookInto, GoesPastStuckProcessesAndLeavesThemAloneUntilTheyMove) {
     return pid * pid;
   };
   const std::map<int, int> odd{{1, 1}, {3, 9}, {5, 25}};
-  EXPECT_EQ(look_into({1, 2, 3, 4, 5}, square), odd);
-  EXPECT_EQ(look_into({1, 2, 3, 4, 5}, square), odd);
+  EXPECT_EQ(Lookers::common().look_into({1, 2, 3, 4, 5}, square), odd);
+  EXPECT_EQ(Lookers::common().look_into({1, 2, 3, 4, 5}, square), odd);
   EXPECT_EQ(*stuck_looks, 2);
   release.set_value();
-  while (look_into({2, 4}, square).size() != 2) std::this_thread::yield();
+  while (Lookers::common().look_into({2, 4}, square).size() != 2) std::this_thread::yield();
 }
 
 TEST(SideThread, WorkThatOnlyTakesLongIsNotStuck) {

@@ -80,16 +80,20 @@ add_library(farfence_host STATIC
   daemon/arena/kernel_trial.cpp
   daemon/arena/nudges.cpp
   daemon/arena/userfault.cpp
-  daemon/commands.cpp
+  daemon/commands/commands.cpp
+  daemon/commands/local_memory.cpp
+  daemon/commands/reports.cpp
+  daemon/commands/risks.cpp
+  daemon/commands/run_commands.cpp
+  daemon/commands/status.cpp
+  daemon/door/attach_waits.cpp
   daemon/door/connection.cpp
   daemon/door/door.cpp
   daemon/door/handshake.cpp
   daemon/host_daemon.cpp
-  daemon/local_memory.cpp
   daemon/java_options.cpp
   daemon/operators_port.cpp
   daemon/pool_threads.cpp
-  daemon/wait_watch.cpp
   daemon/processes/admission.cpp
   daemon/processes/cgroup_plan.cpp
   daemon/processes/client.cpp
@@ -97,7 +101,6 @@ add_library(farfence_host STATIC
   daemon/processes/other_releases.cpp
   daemon/processes/memory_cgroups.cpp
   daemon/processes/namesakes.cpp
-  daemon/processes/owners.cpp
   daemon/processes/without_evictor.cpp
   daemon/processes/processes.cpp
   daemon/processes/processes_children.cpp
@@ -110,8 +113,11 @@ add_library(farfence_host STATIC
   daemon/processes/unserved_arenas.cpp
   daemon/processes/tender.cpp
   daemon/refusal_log.cpp
-  daemon/reports.cpp
-  daemon/stalls/core_waits.cpp
+  daemon/sampler/core_waits.cpp
+  daemon/sampler/owners.cpp
+  daemon/sampler/process_waits.cpp
+  daemon/sampler/readings.cpp
+  daemon/sampler/sampler.cpp
   daemon/stalls/lock_holders.cpp
   daemon/stalls/stall_watch.cpp
   state/daemon_lock.cpp
@@ -128,7 +134,7 @@ farfence_unit_test(refusal_log_test SOURCES daemon/refusal_log_test.cpp LIBRARIE
 farfence_unit_test(admission_test SOURCES daemon/processes/admission_test.cpp daemon/processes/namesakes_test.cpp
   LIBRARIES farfence_host)
 farfence_unit_test(ended_counts_test SOURCES daemon/processes/ended_counts_test.cpp LIBRARIES farfence_host)
-farfence_unit_test(memory_cgroups_test SOURCES daemon/processes/memory_cgroups_test.cpp daemon/processes/owners_test.cpp LIBRARIES farfence_host)
+farfence_unit_test(memory_cgroups_test SOURCES daemon/processes/memory_cgroups_test.cpp daemon/sampler/readings_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(spin_allowance_test SOURCES daemon/arena/crowding_test.cpp daemon/arena/spin_allowance_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(paused_threads_test SOURCES daemon/arena/paused_threads_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(waits_test SOURCES daemon/arena/report_delay_test.cpp paging/run_waits_test.cpp LIBRARIES farfence_pager)

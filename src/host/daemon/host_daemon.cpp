@@ -15,12 +15,13 @@
 #include "base/units.h"
 #include "base/vital_step.h"
 #include "crypto/key_agreement.h"
-#include "host/daemon/commands.h"
+#include "host/daemon/commands/commands.h"
 #include "host/daemon/door/door.h"
 #include "host/daemon/operators_port.h"
 #include "host/daemon/processes/other_releases.h"
-#include "host/daemon/processes/owners.h"
+#include "host/daemon/sampler/owners.h"
 #include "host/daemon/stalls/lock_holders.h"
+#include "host/daemon/stalls/stall_watch.h"
 #include "host/fleet/discovery.h"
 #include "members/members_file.h"
 #include "net/address.h"
@@ -196,17 +197,30 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   }));
 
   options.drop_outdated_changes();
-  WaitWatch waits(processes, socket->get());
-  StallWatch stalls(processes, (*threads)->pools(), fleet, caller);
+  AttachWaits waits(socket->get());
+  Sampler sampler(processes);
+  StallWatch stalls(processes, sampler, (*threads)->pools(), fleet, caller);
+  const HostParts parts{options,   public_key_of(state.identity_key()),
+                        fleet,     members,
+                        cache,     runs,
+                        admission, processes,
+                        caller,    sampler,
+                        waits,     stalls};
   require((*operators_port)
               ->serve(options.cluster_keys, state.identity_key(), options.operators_file,
-                      Commands(options, public_key_of(state.identity_key()), fleet, members, cache, runs,
-                               admission, processes, caller, waits, stalls)));
+                      std::bind_front(answer_command, parts)));
   fleet.finish_restoring();
   const auto resolver =
       net::keep_resolving(options.seed_names, [&](Address seed) { fleet.discovery.add_seed(seed); });
-  Bell wait_bell;
-  const auto wait_watcher = keep_ticking("waits", wait_bell, -1, [&] { return waits.tick(clock_now()); });
+  Owners owners(runs, processes);
+  Bell sampler_bell;
+  const auto sampling = keep_ticking("sampler", sampler_bell, -1, [&] {
+    const Sampler::Round round = sampler.take_samples(clock_now());
+    if (round.has_read_cores) stalls.close_period(clock_now());
+    waits.look_at_queue();
+    owners.review();
+    return round.next_due;
+  });
   Bell stall_bell;
   const auto stall_watcher = keep_ticking("stalls", stall_bell, -1, [&] { return stalls.tick(clock_now()); });
   LockHolders lock_holders(processes);
@@ -215,10 +229,6 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   const auto confiner = keep_ticking("cgroups", cgroups_bell, -1, [&] {
     return cgroups.tick([&] { return tenants_of(processes); }, clock_now());
   });
-  Owners owners(runs, processes);
-  Bell owners_bell;
-  const auto owners_watcher =
-      keep_ticking("owners", owners_bell, -1, [&] { return owners.tick(clock_now()); });
   const auto door = Door::open(std::move(*socket), {admission, processes, cgroups, waits, runs.refusals()});
   require(door);
   runs.finish_restoring();

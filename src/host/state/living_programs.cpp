@@ -110,7 +110,7 @@ std::vector<int> living_programs(const std::string& channel, const std::vector<s
   };
   for (const Instant deadline = clock_now() + 1s;; std::this_thread::sleep_for(50ms)) {
     std::vector<int> alive = all_process_ids();
-    const std::map<int, bool> seen = look_into(alive, is_none);
+    const std::map<int, bool> seen = Lookers::common().look_into(alive, is_none);
     std::erase_if(alive,
                   [&](int pid) { return seen.contains(pid) ? seen.at(pid) : !may_have_open(pid, channel); });
     if (alive.empty() || clock_now() >= deadline) return alive;

@@ -131,8 +131,7 @@ Result<std::optional<FoundState>> StateDir::look_into(const fs::path& state_dir)
   if (release.view() == "0.6.0") {
     return fail(
         "{} was last used by release 0.6.0; upgrade this host to {} first, or end its programs, stop its "
-        "daemon "
-        "and remove that directory",
+        "daemon and remove that directory",
         state_dir.string(), channel::kEarliestRelease);
   }
   found.copied_in_use = custody.inode != 0 && custody != custody_of(state_dir);

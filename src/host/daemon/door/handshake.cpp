@@ -83,11 +83,10 @@ Handshake::Outcome Handshake::admit(const channel::Hello& hello) {
   // A small process that has grown may be older than this daemon, and it is too late to refuse that one.
   const bool is_running = hello.purpose == channel::Purpose::attach && hello.spec.attaches_late != 0;
   if (((hello.spec.needs | (is_running ? 0 : channel::kLeastFeatures)) & ~hello.features) != 0) {
-    return invalid(
-        fmt::format("the library is of release {}, and the run's terms need a later one; install release {} "
-                    "where the program "
-                    "runs, or link the program with it",
-                    hello.release.view(), kRelease));
+    return invalid(fmt::format(
+        "the library is of release {}, and the run's terms need a later one; install release {} where the "
+        "program runs, or link the program with it",
+        hello.release.view(), kRelease));
   }
   watched_ = host_.waits.begin_handshake({hello.spec.name, connection_.pid(), clock_now()});
   auto run = host_.admission.join(hello, connection_.user(), connection_.pid());

@@ -2,10 +2,11 @@
 
 #include <variant>
 
+#include "host/daemon/door/attach_waits.h"
 #include "host/daemon/door/connection.h"
 #include "host/daemon/processes/admission.h"
 #include "host/daemon/processes/memory_cgroups.h"
-#include "host/daemon/wait_watch.h"
+#include "host/daemon/processes/processes.h"
 
 namespace farfence::host {
 
@@ -17,7 +18,7 @@ class Handshake {
     Admission& admission;
     Processes& processes;
     MemoryCgroups& cgroups;
-    WaitWatch& waits;
+    AttachWaits& waits;
     RefusalLog& refusals;
   };
 
@@ -61,7 +62,7 @@ class Handshake {
   Parts host_;
   int device_;
   std::variant<std::monostate, Newcomer, Child, Inheritor> greeted_;
-  std::optional<WaitWatch::Handshake> watched_;  // Unless the caller is a fork's child.
+  std::optional<AttachWaits::Handshake> watched_;  // Unless the caller is a fork's child.
 };
 
 }  // namespace farfence::host

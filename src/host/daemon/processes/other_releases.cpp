@@ -49,8 +49,7 @@ Result<> check_for_earlier_processes(const fs::path& state_dir) {
   if (pids->empty()) return {};
   return fail(
       "some processes, or those that forked them, were first paged before release {0}, and this one cannot "
-      "open "
-      "their pages; keep the daemon of {0} until you have restarted their runs: {1}",
+      "open their pages; keep the daemon of {0} until you have restarted their runs: {1}",
       channel::kEarliestRelease, fmt::join(*pids, " "));
 }
 

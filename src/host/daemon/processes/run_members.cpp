@@ -31,7 +31,7 @@ std::optional<channel::RunToken> token_of(int pid) {
 
 RunMembers find_run_members(RunMembers known) {
   std::map<int, int> parents;
-  for (const auto& [pid, token] : look_into(all_process_ids(), token_of)) {
+  for (const auto& [pid, token] : Lookers::common().look_into(all_process_ids(), token_of)) {
     if (token) known.emplace(pid, *token);
     if (!known.contains(pid)) parents[pid] = static_cast<int>(number_in(folder_of(pid) / "status", "PPid:"));
   }

@@ -7,7 +7,7 @@
 
 #include "base/log_writer.h"
 #include "base/process.h"
-#include "host/daemon/fault_counts.h"
+#include "host/daemon/sampler/readings.h"
 
 namespace farfence::host {
 

@@ -90,7 +90,7 @@ void UnservedArenas::kill_occupants(const Entry& entry) {
 }
 
 void kill_unserved(std::vector<int> pids, std::function<bool(int pid)> is_unserved) {
-  look_into_each(std::move(pids), [is_unserved = std::move(is_unserved)](int pid) {
+  Lookers::common().look_into_each(std::move(pids), [is_unserved = std::move(is_unserved)](int pid) {
     const Fd process = open_pidfd(pid);  // First, so that the number cannot pass to another.
     if (process && is_unserved(pid) && send_signal(process, SIGKILL))
       spdlog::warn("killed process {}, which had far memory but no partition", pid);

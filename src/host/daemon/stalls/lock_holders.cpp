@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "base/proc_files.h"
-#include "host/daemon/stalls/core_waits.h"
+#include "host/daemon/sampler/readings.h"
 
 namespace farfence::host {
 namespace {

@@ -1,8 +1,7 @@
 #include "host/daemon/stalls/stall_watch.h"
 
-#include <bit>
-
-#include "base/processor_time.h"
+#include "host/daemon/processes/processes.h"
+#include "host/daemon/processes/served_process.h"
 
 namespace farfence::host {
 namespace {
@@ -12,17 +11,9 @@ using admin::Json;
 constexpr Duration kCountEvery = 19ms;  // Out of step with anything that recurs at round times.
 constexpr Duration kCountWhenIdleEvery = 250ms;
 constexpr Duration kUsualLateness = 5ms;
-constexpr Duration kPeriod = 2s;
 constexpr size_t kPeriodsKept = 5;
 constexpr size_t kMostHolders = 3;
 constexpr const char* kNoRun = "daemons and unpaged programs";
-
-// None if it has ended.
-CoreSet cores_allowed_to(int pid) {
-  cpu_set_t cores{};
-  sched_getaffinity(pid, sizeof cores, &cores);
-  return std::bit_cast<CoreSet>(cores);
-}
 
 double count_of(const CoreSet& cores) { return static_cast<double>(cores.count()); }
 double cores_in_reach() { return std::max(count_of(cores_allowed_to(0)), 1.0); }
@@ -67,11 +58,15 @@ void StallWatch::Saturation::add(const Saturation& other) {
   cores += other.cores;
 }
 
+StallWatch::StallWatch(Processes& processes, const Sampler& sampler, Pools& pools, const Fleet& fleet,
+                       const net::Caller& caller)
+    : processes_(processes), sampler_(sampler), pools_(pools), fleet_(fleet), caller_(caller) {
+  idle_cores_.measure(period_began_);
+}
+
 Instant StallWatch::tick(Instant now) {
-  if (idle_cores_.measured_at() == Instant{}) idle_cores_.measure(now);
-  if (now - kUsualLateness > tick_due_) stood_still_ += now - tick_due_;
+  if (now - kUsualLateness > tick_due_) stood_still_ += (now - tick_due_).count();
   const bool is_busy = count_unread_reports(now);
-  if (now - period_began_ >= kPeriod) close_period(now);
   tick_due_ = clock_now() + (is_busy ? kCountEvery : kCountWhenIdleEvery);
   return tick_due_;
 }
@@ -94,7 +89,7 @@ bool StallWatch::count_unread_reports(Instant now) {
 std::map<channel::RunToken, StallWatch::RunUse> StallWatch::use_since_last_period() {
   const auto earlier_waits = std::exchange(runs_waits_, {});
   auto earlier = std::exchange(by_evictor_, {});
-  std::map<uint64_t, int> pids;
+  std::map<channel::RunToken, RunUse> use;
   processes_.look_at_each([&](const ServedProcess& process) {
     const ServedProcess::Origin& origin = process.origin();
     const Run& run = *origin.run;
@@ -109,38 +104,32 @@ std::map<channel::RunToken, StallWatch::RunUse> StallWatch::use_since_last_perio
 
     const uint64_t evictor = origin.replicas->record.client.evictor_inode;
     const channel::Statistics& counts = origin.link.channel().statistics;
-    Watched& watched = by_evictor_[evictor];
-    pids[evictor] = process.pid();
-    watched.run = run.record.token;
-    watched.counted.faults = static_cast<double>(counts.faults);
-    watched.counted.bytes_in = static_cast<double>(counts.pages_read * kPageBytes);
-    watched.counted.bytes_out = static_cast<double>(counts.pages_written * kPageBytes * spec.copies_wanted());
-    watched.taken_over = origin.taking_over;
-    if (watched.taken_over) earlier.try_emplace(evictor, watched);
+    const CoreUse cores = sampler_.core_use(process);
+    RunUse& counted = by_evictor_[evictor];
+    counted.faults = static_cast<double>(counts.faults);
+    counted.bytes_in = static_cast<double>(counts.pages_read * kPageBytes);
+    counted.bytes_out = static_cast<double>(counts.pages_written * kPageBytes * spec.copies_wanted());
+    counted.core_seconds = to_seconds(cores.used);
+    counted.waits[static_cast<size_t>(WaitFor::core)] = to_seconds(cores.waited);
+    if (origin.taking_over) earlier.try_emplace(evictor, counted);
+    RunUse& before = earlier[evictor];
+    if (before.core_seconds == 0) before.core_seconds = counted.core_seconds;
+    RunUse added = counted;
+    added.add(before, -1);
+    added.allowed_cores = cores.allowed;
+    use[run.record.token].add(added);
   });
 
-  std::map<channel::RunToken, RunUse> use = runs_waits_;
+  for (const auto& [token, waited] : runs_waits_) use[token].add(waited);
   for (const auto& [token, waited] : earlier_waits) {
     if (use.contains(token)) use[token].add(waited, -1);
-  }
-  for (auto& [evictor, watched] : by_evictor_) {
-    Watched& before = earlier[evictor];
-    watched.counted.core_seconds = to_seconds(processor_time_of(pids[evictor]).value_or(Duration()));
-    if (before.counted.core_seconds == 0) before.counted.core_seconds = watched.counted.core_seconds;
-    watched.core_waits = std::move(before.core_waits);
-    RunUse added = watched.counted;
-    added.add(before.counted, -1);
-    added.waits[static_cast<size_t>(WaitFor::core)] =
-        to_seconds(watched.core_waits.look(pids[evictor], watched.taken_over));
-    if (pids[evictor] > 0) added.allowed_cores = cores_allowed_to(pids[evictor]);
-    use[watched.run].add(added);
   }
   return use;
 }
 
 void StallWatch::close_period(Instant now) {
   Period period{.seconds = to_seconds(now - std::exchange(period_began_, now)),
-                .still_seconds = to_seconds(std::exchange(stood_still_, {})),
+                .still_seconds = to_seconds(Duration(stood_still_.exchange(0))),
                 .runs = use_since_last_period()};
   const double link_rate = caller_.gauge().rate();
   const double idle = idle_cores_.measure(clock_now()) / cores_in_reach();

@@ -3,26 +3,29 @@
 // of a thread without a core.
 #pragma once
 
-#include <bitset>
+#include <atomic>
 #include <deque>
 #include <valarray>
 
 #include "admin/protocol.h"
-#include "host/daemon/processes/processes.h"
-#include "host/daemon/stalls/core_waits.h"
+#include "host/daemon/idle_cores.h"
+#include "host/daemon/processes/runs.h"
+#include "host/daemon/sampler/sampler.h"
+#include "host/pools/pools.h"
+#include "net/caller.h"
 
 namespace farfence::host {
 
-using CoreSet = std::bitset<CPU_SETSIZE>;
-
-// One thread calls tick. The rest is safe for any.
+// One thread calls tick, and one close_period. The rest is safe for any.
 class StallWatch {
  public:
-  StallWatch(Processes& processes, Pools& pools, const Fleet& fleet, const net::Caller& caller)
-      : processes_(processes), pools_(pools), fleet_(fleet), caller_(caller) {}
+  StallWatch(Processes& processes, const Sampler& sampler, Pools& pools, const Fleet& fleet,
+             const net::Caller& caller);
 
   // Returns when to call again.
   Instant tick(Instant now);
+  // Once the sampler has read the cores.
+  void close_period(Instant now);
 
   // Of about the last ten seconds. Null if none has been measured.
   [[nodiscard]] admin::Json explain(const Run& run) const;
@@ -63,30 +66,24 @@ class StallWatch {
     Saturation saturation;
   };
 
-  struct Watched {
-    channel::RunToken run{};
-    bool taken_over = false;
-    RunUse counted;  // Since it attached.
-    CoreWaits core_waits;
-  };
-
   bool count_unread_reports(Instant now);
   std::map<channel::RunToken, RunUse> use_since_last_period();
-  void close_period(Instant now);
   [[nodiscard]] admin::Json holders_in(const Period& period, const RunUse& own) const;
   static admin::Json describe(const Saturation& saturation, double per_seconds);
 
   Processes& processes_;
+  const Sampler& sampler_;
   Pools& pools_;
   const Fleet& fleet_;
   const net::Caller& caller_;
 
   Instant counted_at_ = clock_now();
-  Instant period_began_ = clock_now();
   Instant tick_due_ = kNever;
-  Duration stood_still_{};
   uint64_t faults_seen_ = 0;
-  std::map<uint64_t, Watched> by_evictor_;
+  std::atomic<Duration::rep> stood_still_ = 0;
+
+  Instant period_began_ = clock_now();
+  std::map<uint64_t, RunUse> by_evictor_;           // Since each attached.
   std::map<channel::RunToken, RunUse> runs_waits_;  // Since each began.
   IdleCores idle_cores_;
 

@@ -12,7 +12,7 @@
 
 #include "base/proc_files.h"
 #include "base/side_thread.h"
-#include "host/daemon/stalls/core_waits.h"
+#include "host/daemon/sampler/readings.h"
 
 namespace farfence::host {
 

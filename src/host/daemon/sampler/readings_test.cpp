@@ -1,4 +1,4 @@
-#include "host/daemon/processes/owners.h"
+#include "host/daemon/sampler/readings.h"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,12 @@
 #pragma once
 
-#include "host/daemon/processes/processes.h"
+#include <map>
+#include <set>
 
 namespace farfence::host {
+
+class Processes;
+class Runs;
 
 // Tells the cache what only /proc shows: which processes may own their run's reservation.
 //
@@ -12,8 +16,7 @@ class Owners {
  public:
   Owners(const Runs& runs, const Processes& processes) : runs_(runs), processes_(processes) {}
 
-  // Returns when to call again.
-  Instant tick(Instant now);
+  void review();
 
  private:
   const Runs& runs_;
@@ -21,9 +24,5 @@ class Owners {
   // By an owner's pid: its rivals that were first seen while it did more than wait. It never yields to those.
   std::map<int, std::set<int>> helpers_;
 };
-
-// `name` is that of the process, as `ps -e` shows it, or the first words of its command. Directories do not
-// count. The other two are as in /proc.
-bool goes_by(std::string_view name, std::string_view comm, std::string_view cmdline);
 
 }  // namespace farfence::host

@@ -1,15 +1,10 @@
-#include "host/daemon/stalls/core_waits.h"
+#include "host/daemon/sampler/core_waits.h"
 
 #include <utility>
 
-#include "base/proc_files.h"
+#include "host/daemon/sampler/readings.h"
 
 namespace farfence::host {
-
-bool is_evicting_thread(const std::filesystem::path& task) {
-  const std::string name = word_in(task / "comm");
-  return name == "farfence-evict" || name == "farfence-assist";
-}
 
 Duration CoreWaits::look(int pid, bool is_older) {
   constexpr size_t kMostAtOnce = 64;
@@ -29,11 +24,10 @@ Duration CoreWaits::look(int pid, bool is_older) {
     last_read_ = tid;
     const std::filesystem::path task = tasks / std::to_string(tid);
     if (!thread.waited) thread.is_evictor = is_evicting_thread(task);
-    Duration::rep ran = 0;  // Documentation/scheduler/sched-stats.rst
-    Duration::rep waited = 0;
-    if (thread.is_evictor || !(std::ifstream(task / "schedstat") >> ran >> waited)) continue;
-    added += std::max(Duration(waited) - thread.waited.value_or(Duration(is_older ? waited : 0)), Duration{});
-    thread.waited = Duration(waited);
+    const std::optional<Duration> waited = thread.is_evictor ? std::nullopt : time_without_core(task);
+    if (!waited) continue;
+    added += std::max(*waited - thread.waited.value_or(is_older ? *waited : Duration{}), Duration{});
+    thread.waited = waited;
   }
   return added;
 }

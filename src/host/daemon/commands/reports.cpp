@@ -1,4 +1,4 @@
-#include "host/daemon/reports.h"
+#include "host/daemon/commands/reports.h"
 
 #include <list>
 
@@ -75,6 +75,21 @@ std::vector<PartitionReport> reports_on(std::span<const std::shared_ptr<ServedPr
     const std::lock_guard lock(stuck_mutex);
     stuck.push_back({*current, clock_now() - kStuckAfter, std::move(thread)});
   }
+}
+
+ProcessReports reports_at_one_instant(std::span<const std::shared_ptr<ServedProcess>> processes,
+                                      Cache& cache) {
+  ProcessReports reports;
+  for (PartitionReport& report : reports_on(processes))
+    reports.emplace_back(processes[reports.size()], std::move(report));
+  cache.while_still([&] {
+    for (auto& [process, report] : reports) {
+      report.resident_pages = process->frames().held();
+      report.quota_pages = process->frames().target();
+      report.reserved_pages = process->frames().reserved();
+    }
+  });
+  return reports;
 }
 
 }  // namespace farfence::host

@@ -1,15 +1,11 @@
 #pragma once
 
-#include <filesystem>
 #include <map>
 #include <optional>
 
 #include "base/time.h"
 
 namespace farfence::host {
-
-// Whether that folder of /proc is an evictor's or an assistant's.
-bool is_evicting_thread(const std::filesystem::path& task);
 
 // How long a process's own threads have been ready to run, and have had no core.
 class CoreWaits {

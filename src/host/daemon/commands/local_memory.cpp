@@ -1,7 +1,9 @@
-#include "host/daemon/local_memory.h"
+#include "host/daemon/commands/local_memory.h"
 
-#include "base/proc_files.h"
+#include "host/daemon/processes/processes.h"
 #include "host/daemon/processes/run_members.h"
+#include "host/daemon/processes/served_process.h"
+#include "host/daemon/sampler/readings.h"
 
 namespace farfence::host {
 
@@ -26,14 +28,14 @@ admin::Json describe_local_memory(const Runs& runs, const Processes& processes) 
   };
   std::map<channel::RunToken, Sums> sums;
   for (const auto& [pid, token] : find_run_members(std::move(known))) {
-    const uint64_t kibibytes = number_in(fmt::format("/proc/{}/status", pid), "RssAnon:");
-    if (kibibytes == UINT64_MAX) continue;  // It has ended.
+    const std::optional<uint64_t> bytes = anonymous_bytes_of(pid);
+    if (!bytes) continue;
     const auto process = paged.find(pid);
     const uint64_t cached = process == paged.end() ? 0 : process->second->frames().held() * kPageBytes;
     Sums& sum = sums[token];
     ++sum.processes;
     if (process == paged.end()) ++sum.unpaged;
-    sum.bytes += std::max(kibibytes << 10, cached) - cached;
+    sum.bytes += std::max(*bytes, cached) - cached;
   }
 
   admin::Json listed = admin::Json::array();

@@ -1,9 +1,12 @@
 #pragma once
 
 #include "admin/protocol.h"
-#include "host/daemon/processes/processes.h"
 
 namespace farfence::host {
+
+class Processes;
+class Runs;
+struct Run;
 
 // Adds "container" and "pod" to a report on the run, or on one of its processes, if it has those.
 void name_container(admin::Json& report, const Run& run);

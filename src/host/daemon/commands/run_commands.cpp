@@ -1,0 +1,82 @@
+#include "host/daemon/commands/run_commands.h"
+
+#include <algorithm>
+
+#include "base/names.h"
+#include "host/daemon/java_options.h"
+#include "host/daemon/processes/admission.h"
+#include "host/daemon/processes/processes.h"
+#include "host/daemon/processes/served_process.h"
+#include "host/daemon/stalls/stall_watch.h"
+
+namespace farfence::host {
+namespace {
+
+using admin::Json;
+using RunList = std::vector<std::shared_ptr<Run>>;
+
+RunList runs_named(const HostParts& host, const std::string& name) {
+  auto runs = host.runs.all();
+  std::erase_if(runs, [&](const auto& run) { return !same_name(host.runs.spec_of(*run).name.view(), name); });
+  return runs;
+}
+
+Json not_one_run(const RunList& runs, const std::string& name) {
+  if (runs.empty())
+    return admin::error(fmt::format("there is no run named '{}'; `farfence top` lists them", name));
+  return admin::error(fmt::format("{} runs are named '{}'; give each its own --name", runs.size(), name));
+}
+
+Json explain(const HostParts& host, const Run& run) {
+  Json answer = run.cache->explain();
+  const uint64_t headroom = host.runs.spec_of(run).headroom_bytes;
+  answer["headroom_bytes"] = headroom;
+  const bool configured = run.cache->holding().standing;
+  answer["has_configured_reservation"] = configured;
+  if (const uint64_t left = host.admission.left_to(run.record.owner, &run); !configured)
+    answer["reservable_bytes"] =
+        std::min(answer.value("reservable_bytes", left), left - std::min(left, headroom));
+  answer["untuned_jvm"] = std::ranges::any_of(host.processes.census().living, [&](const auto& process) {
+    return process->origin().run.get() == &run && is_untuned_jvm(process->pid());
+  });
+  answer["waits"] = host.stalls.explain(run);
+  answer["paging_bits_per_second"] = host.runs.spec_of(run).paging_bits_per_second;
+  answer["compress"] = run.terms.compress.load();
+  return answer;
+}
+
+}  // namespace
+
+Json explain_run(const HostParts& host, const std::string& name) {
+  const RunList runs = runs_named(host, name);
+  if (runs.empty()) {
+    Json ended = host.cache.explain_ended([&](std::string_view other) { return same_name(other, name); });
+    if (!ended.is_null()) return ended;
+  }
+  return runs.size() == 1 ? explain(host, *runs.front()) : not_one_run(runs, name);
+}
+
+Json set_run(const HostParts& host, const Json& request) {
+  const auto name = request.at("name").get<std::string>();
+  const RunList runs = runs_named(host, name);
+  if (runs.size() != 1) return not_one_run(runs, name);
+  Run& run = *runs.front();
+  Admission::Change change;
+  if (request.contains("reserve_bytes")) change.reserve_bytes = request["reserve_bytes"].get<uint64_t>();
+  if (request.contains("reserve_room_bytes"))
+    change.reserve_room_bytes = request["reserve_room_bytes"].get<uint64_t>();
+  if (request.contains("limit_bytes")) change.limit_bytes = request["limit_bytes"].get<uint64_t>();
+  if (request.contains("headroom_bytes")) change.headroom_bytes = request["headroom_bytes"].get<uint64_t>();
+  if (request.contains("paging_bits_per_second"))
+    change.paging_bits_per_second = request["paging_bits_per_second"].get<uint64_t>();
+  if (request.contains("class")) {
+    const Json& wanted = request["class"];
+    if (wanted != "latency" && wanted != "batch") return admin::error("the class is latency or batch");
+    change.run_class = wanted == "latency" ? channel::Class::latency : channel::Class::batch;
+  }
+  if (const Result<> changed = host.admission.change(run, change); !changed)
+    return admin::error(changed.error());
+  return explain(host, run);
+}
+
+}  // namespace farfence::host
