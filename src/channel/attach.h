@@ -87,9 +87,10 @@ struct Hello {
   uint64_t ticket = 0;    // adopt: from fork_begin.
   Features features = 0;  // The library's.
   Release release;
-  FixedText<320> reason;  // refused_exec
-  Container container;    // open_run
-  Spare<192> spare{};
+  FixedText<320> reason;        // refused_exec
+  Container container;          // open_run
+  uint64_t standard_error = 0;  // open_run: as mark_of_file has it.
+  Spare<184> spare{};
 };
 
 struct Ready {

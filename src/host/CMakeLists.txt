@@ -110,6 +110,7 @@ add_library(farfence_host STATIC
   daemon/processes/run_rooms.cpp
   daemon/processes/runs.cpp
   daemon/processes/served_process.cpp
+  daemon/processes/unpaged_watch.cpp
   daemon/processes/unserved_arenas.cpp
   daemon/processes/tender.cpp
   daemon/refusal_log.cpp

@@ -126,7 +126,13 @@ void print_sizes(const Json& run) {
 
 void print_advice(const Json& run, double slowdown) {
   const Json bytes = need_of(run, slowdown);
-  if (!is_measured(run)) {
+  if (const Json unpaged = run.value("unpaged", Json::array()); !unpaged.empty()) {
+    for (const Json& process : unpaged) {
+      say(fmt::format("Its process {}, {}, is not paged: {}. No limit or reservation applies to its {}.",
+                      process.at("pid").dump(), text_of(process, "program"), text_of(process, "reason"),
+                      size_of(process, "local_bytes")));
+    }
+  } else if (!is_measured(run)) {
     say("It has hardly missed, so smaller sizes are unmeasured. Give it a --limit to measure them.");
   } else if (run.at("behaviour") == "scanning" || run.value("mostly_scanned", false)) {
     say("A scan gains little from a reservation that does not hold all of it.");

@@ -458,6 +458,22 @@ void check_cgroups(const Survey& survey, Problems& problems) {
        "Give the daemon the machine's cgroup namespace and /sys/fs/cgroup."});
 }
 
+void check_unpaged(const Survey& survey, Problems& problems) {
+  std::vector<std::string> processes;
+  for (const Node& host : survey.hosts) {
+    for (const Json& one : list_of(host, "unpaged")) {
+      processes.push_back(fmt::format("{} of {} on {} has {} ({})", one.value("program", ""),
+                                      one.value("name", ""), host.name, format_size(one.at("local_bytes")),
+                                      one.value("reason", "")));
+    }
+  }
+  if (processes.empty()) return;
+  problems.push_back(
+      {"NOT_PAGED", "warn", "large processes are not paged: " + some_of(processes),
+       "Their memory is all local, and no limit of their runs holds for it.",
+       "Use a build that is linked dynamically with glibc, or start the program outside the run."});
+}
+
 void check_reservations(const Survey& survey, Problems& problems) {
   std::vector<std::string> shortfalls;
   for (const Node& host : survey.hosts) {
@@ -514,6 +530,7 @@ Problems problems_in(const Survey& survey) {
   check_reservations(survey, problems);
   check_held_cache(survey, problems);
   check_cgroups(survey, problems);
+  check_unpaged(survey, problems);
   check_work(survey, problems);
   check_waits(survey, problems);
   check_names(survey, problems);

@@ -13,6 +13,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "base/file_mark.h"
 #include "base/memory_limit.h"
 #include "base/result.h"
 #include "client/evictor/later_calls.h"
@@ -105,6 +106,7 @@ MaybeFailure open_run(Invitation invitation) {
   if (!failure && spec.heap == channel::Heap::far) failure = try_later_calls();
   if (!failure && starts_small(spec)) failure = try_calls_of_attaching();
   invitation.hello.purpose = channel::Purpose::open_run;
+  invitation.hello.standard_error = mark_of_file(STDERR_FILENO);
   return failure || !has_terms(invitation) ? failure : DaemonSocket().greet(invitation, {});
 }
 

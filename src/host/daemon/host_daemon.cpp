@@ -19,6 +19,7 @@
 #include "host/daemon/door/door.h"
 #include "host/daemon/operators_port.h"
 #include "host/daemon/processes/other_releases.h"
+#include "host/daemon/processes/unpaged_watch.h"
 #include "host/daemon/sampler/owners.h"
 #include "host/daemon/stalls/lock_holders.h"
 #include "host/daemon/stalls/stall_watch.h"
@@ -229,6 +230,10 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   const auto confiner = keep_ticking("cgroups", cgroups_bell, -1, [&] {
     return cgroups.tick([&] { return tenants_of(processes); }, clock_now());
   });
+  UnpagedWatch unpaged(runs, processes);
+  Bell unpaged_bell;
+  const auto unpaged_watcher =
+      keep_ticking("unpaged", unpaged_bell, -1, [&] { return unpaged.tick(clock_now()); });
   const auto door = Door::open(std::move(*socket), {admission, processes, cgroups, waits, runs.refusals()});
   require(door);
   runs.finish_restoring();

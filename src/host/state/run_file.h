@@ -27,7 +27,8 @@ struct RunRecord {
   bool has_standing = false;      // It has the configured reservation of its name, in place of the spec's.
   bool is_named_service = false;  // Its name has, or once had, a configured reservation.
   channel::Container container;
-  channel::Spare<14> spare{};
+  channel::Spare<6> spare{};
+  uint64_t standard_error = 0;  // The file that it began with, as mark_of_file has it.
   // What it asked for, if a configured reservation has made it do with less of its own. Otherwise zero.
   uint64_t asked_reserve_bytes = 0;
   uint64_t asked_room_bytes = 0;

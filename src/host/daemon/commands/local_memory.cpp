@@ -13,6 +13,20 @@ void name_container(admin::Json& report, const Run& run) {
   if (!pod.view().empty()) report["pod"] = pod.view();
 }
 
+admin::Json describe_unpaged(const Runs& runs, const Run& run) {
+  admin::Json listed = admin::Json::array();
+  if (const auto unpaged = run.unpaged.load()) {
+    for (const auto& [pid, program, bytes, reason] : *unpaged) {
+      listed.push_back({{"name", runs.spec_of(run).name.view()},
+                        {"pid", pid},
+                        {"program", program},
+                        {"local_bytes", bytes},
+                        {"reason", reason}});
+    }
+  }
+  return listed;
+}
+
 admin::Json describe_local_memory(const Runs& runs, const Processes& processes) {
   std::map<int, std::shared_ptr<ServedProcess>> paged;
   RunMembers known;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/names.h"
+#include "host/daemon/commands/local_memory.h"
 #include "host/daemon/java_options.h"
 #include "host/daemon/processes/admission.h"
 #include "host/daemon/processes/processes.h"
@@ -39,6 +40,7 @@ Json explain(const HostParts& host, const Run& run) {
   answer["untuned_jvm"] = std::ranges::any_of(host.processes.census().living, [&](const auto& process) {
     return process->origin().run.get() == &run && is_untuned_jvm(process->pid());
   });
+  answer["unpaged"] = describe_unpaged(host.runs, run);
   answer["waits"] = host.stalls.explain(run);
   answer["paging_bits_per_second"] = host.runs.spec_of(run).paging_bits_per_second;
   answer["compress"] = run.terms.compress.load();

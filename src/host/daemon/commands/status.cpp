@@ -218,7 +218,9 @@ void add_runs(Json& status, const HostParts& host) {
   status.update(describe(host.runs.losses().read(), clock_now()));
   status["runs_in_hidden_cgroups"] = Json::array();
   status["run_names"] = Json::array();
+  status["unpaged"] = Json::array();
   for (const auto& run : host.runs.all()) {
+    std::ranges::copy(describe_unpaged(host.runs, *run), std::back_inserter(status["unpaged"]));
     status["run_names"].push_back(host.runs.spec_of(*run).name.view());
     if (run->cache->holding().in_hidden_cgroup)
       status["runs_in_hidden_cgroups"].push_back(host.runs.spec_of(*run).name.view());

@@ -67,8 +67,12 @@ tl::expected<std::shared_ptr<Run>, Refused> Admission::join(const channel::Hello
     channel::RunSpec spec = runs_.last_terms(hello.token).value_or(hello.spec);
     if (hello.purpose == channel::Purpose::attach && spec.outlasts_exec != 0)
       wishes = take_reservations(spec);
-    auto founded =
-        found({.token = hello.token, .owner = user, .spec = spec, .container = hello.container}, pid);
+    auto founded = found({.token = hello.token,
+                          .owner = user,
+                          .spec = spec,
+                          .container = hello.container,
+                          .standard_error = hello.standard_error},
+                         pid);
     FARFENCE_TRY(founded);
     run = std::move(*founded);
   }

@@ -16,6 +16,14 @@
 
 namespace farfence::host {
 
+// See unpaged_watch.h.
+struct UnpagedProcess {
+  int pid = 0;
+  std::string program;
+  uint64_t bytes = 0;
+  std::string reason;
+};
+
 // One `farfence run`, or one library user's attachment. It ends with the last reference to it.
 struct Run {
   // These two are under the lock of Runs, but the record's token, owner, founder and container never change.
@@ -26,6 +34,7 @@ struct Run {
   RunTerms terms;
   std::mutex turn;                     // Held from asking for terms until they are recorded or refused.
   std::atomic<bool> admitted = false;  // From then on a process that bears its token just joins.
+  std::atomic<std::shared_ptr<const std::vector<UnpagedProcess>>> unpaged;  // The large ones, or null.
 };
 
 // It keeps the whole run open.
