@@ -21,6 +21,8 @@ So no node can lose the line and keep the key, and no message turns the check on
 
 Two things could still have undone it. The manual copies the file with `cp`, so a node may read half of it: the keys now come last. And an operator's machine may have an old file, and send it with the next rotation: a running node refuses a file that trusts nobody.
 
+At first every donor needed `admit`, which broke each script that runs a whole fleet on one machine. Now a donor with no key admits itself if it can read a trusted admission key beside its cluster key. Whoever can read that could admit it anyway.
+
 ## The handshake
 
 | Option | Verdict |

@@ -44,6 +44,14 @@ TEST(Directory, ARowGoesRoundACutAndOutweighsWhatItsDonorSaidBeforeARestart) {
   EXPECT_EQ(cut_off.directory.listing(0).digest, between.directory.listing(0).digest);
 }
 
+TEST(Directory, AHostsHearsayLeavesRoomForRealDonors) {
+  Node node(1);
+  for (uint64_t made_up = 0; made_up < Directory::kMaxDonors; ++made_up)
+    node.directory.on_introduction(address_of(100 + made_up));
+  node.directory.on_heartbeat({address_of(2)}, 1, {});
+  EXPECT_EQ(node.directory.entries().size(), 1);
+}
+
 TEST(Directory, AListTooLongForOneMessageComesWholeInPages) {
   constexpr uint64_t kDonors = 2 * wire::kMaxDonorsPerMessage + 1;
   Members members;

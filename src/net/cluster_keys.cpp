@@ -15,6 +15,7 @@ struct ClusterKeys::Shared {
   std::filesystem::path file;
   bool can_reread = false;           // A pipe gives its key only once.
   std::filesystem::path donor_file;  // Empty unless this is a donor.
+  std::filesystem::path admission_file;
   Key handshake_key{};
   std::mutex rereading;  // So that no earlier reading replaces a later one. No handshake waits for it.
   std::mutex mutex;
@@ -34,8 +35,10 @@ Result<ClusterKeys> ClusterKeys::read(const std::filesystem::path& file) {
   });
 }
 
-Result<> ClusterKeys::add_donor_key(const std::filesystem::path& file, const Key& identity_key) const {
+Result<> ClusterKeys::add_donor_key(const std::filesystem::path& file, const Key& identity_key,
+                                    const std::filesystem::path& admission_file) const {
   shared_->donor_file = file;
+  shared_->admission_file = admission_file;
   shared_->handshake_key = public_key_of(identity_key);
   ClusterKeyFile present{.trust = trust()};
   for (const HeldKey& one : held()) present.keys.push_back(one->key);
@@ -44,13 +47,25 @@ Result<> ClusterKeys::add_donor_key(const std::filesystem::path& file, const Key
 
 Result<Credential> ClusterKeys::read_credential(const Trust& trust) const {
   const std::filesystem::path& file = shared_->donor_file;
-  if (std::error_code absent; file.empty() || (trust.takes_any_donor() && !exists(file, absent)))
-    return held().front()->credential;
+  if (file.empty()) return held().front()->credential;
+  if (std::error_code absent; !exists(file, absent)) {
+    if (const auto own = admit_self(trust)) return *own;
+    if (trust.takes_any_donor()) return held().front()->credential;
+  }
   const auto key = read_donor_key_file(file);
   FARFENCE_TRY(key);
   if (const Result<> admitted = trust.check(key->certificate); !admitted)
     return fail("the key in {} is not admitted: {}", file.string(), admitted.error());
   return key->credential_for(shared_->handshake_key);
+}
+
+std::optional<Credential> ClusterKeys::admit_self(const Trust& trust) const {
+  const auto admission_key = read_key_file(shared_->admission_file);
+  if (!admission_key) return std::nullopt;
+  Credential own = held().front()->credential;
+  if (own.certificate.admitter != signer_of(*admission_key))
+    own = DonorKey::make(*admission_key).credential_for(shared_->handshake_key);
+  return trust.check(own.certificate) ? std::optional(own) : std::nullopt;
 }
 
 const std::filesystem::path& ClusterKeys::file() const { return shared_->file; }
@@ -82,13 +97,13 @@ void ClusterKeys::replace(const ClusterKeyFile& file, const Credential& credenti
 Result<> ClusterKeys::reread() const {
   if (!shared_->can_reread) return {};
   const std::scoped_lock lock(shared_->rereading);
-  const auto found = ClusterKeyFile::read(shared_->file);
-  FARFENCE_TRY(found);
-  if (found->trust.takes_any_donor() && !trust().takes_any_donor())
-    return fail("{} trusts no admission key, so it would let any donor in", shared_->file.string());
+  auto found = ClusterKeyFile::read(shared_->file);
+  if (found && found->trust.takes_any_donor() && !trust().takes_any_donor())
+    found = fail("{} trusts no admission key, so it would let any donor in", shared_->file.string());
+  if (!found) return fail("{}; the cluster keys stay as they were", found.error());
   const auto credential = read_credential(found->trust);
   replace(*found, credential.value_or(held().front()->credential));
-  FARFENCE_TRY(credential);
+  if (!credential) return fail("{}; this donor goes on with the key that it had", credential.error());
   return {};
 }
 
@@ -106,7 +121,7 @@ std::jthread ClusterKeys::follow() const {
         const Result<> outcome = keys.reread();
         if (const std::string cause = outcome ? "" : outcome.error();
             std::exchange(failure, cause) != cause && !outcome)
-          spdlog::error("{}; the cluster keys stay as they were", cause);
+          spdlog::error("{}", cause);
         if (const auto now = keys.summary(); std::exchange(logged, now) != now)
           spdlog::info("the cluster keys are now {}", now);
       });

@@ -34,7 +34,9 @@ class ClusterKeys {
   static Result<ClusterKeys> read(const std::filesystem::path& file);
   // For a donor, before it shares these keys. From now on its handshakes show that the key in that file
   // vouches for `identity_key`. A fleet that takes any donor needs no such file.
-  Result<> add_donor_key(const std::filesystem::path& file, const Key& identity_key) const;
+  // While there is none, it may admit itself by `admission_file`, as anybody could who can read that.
+  Result<> add_donor_key(const std::filesystem::path& file, const Key& identity_key,
+                         const std::filesystem::path& admission_file = {}) const;
 
   [[nodiscard]] const std::filesystem::path& file() const;
   // The preferred one first.
@@ -53,6 +55,7 @@ class ClusterKeys {
   struct Shared;
 
   [[nodiscard]] Result<Credential> read_credential(const Trust& trust) const;
+  [[nodiscard]] std::optional<Credential> admit_self(const Trust& trust) const;
   [[nodiscard]] std::string summary() const;
 
   std::shared_ptr<Shared> shared_;

@@ -43,6 +43,20 @@ Result<> prepare_node(const Settings& settings, NodeOptions& options) {
   return of_option(settings, "listen", net::UdpSocket::bind({options.listen.ip, 0}));
 }
 
+Result<> prepare_donor_key(const Settings& settings, donor::DonorOptions& options) {
+  options.identity_key = random_value<Key>();
+  const fs::path file = beside_cluster_key(settings, "donor-key", "donor.key");
+  const fs::path admission_key = settings.has("donor-key") ? "" : admission_key_beside(file);
+  if (const Result<> added = options.cluster_keys.add_donor_key(file, options.identity_key, admission_key);
+      !added)
+    return settings.blame("donor-key", added.error() + "; make this donor a key with `farfence admit`");
+  if (!settings.flag("check-config") && options.cluster_keys.held().front()->credential != Credential() &&
+      !fs::exists(file))
+    complain(
+        fmt::format("this donor has no key of its own, and admits itself with {}", admission_key.string()));
+  return {};
+}
+
 Result<> check_backing(const Settings& settings, std::string_view name, uint64_t bytes) {
   return settings.flag("unbacked") ? Result<>() : of_option(settings, name, check_memory(bytes));
 }
@@ -190,10 +204,7 @@ Result<> prepare_start(const Settings& settings, host::HostOptions& options) {
 
 Result<> prepare_start(const Settings& settings, donor::DonorOptions& options) {
   FARFENCE_TRY(prepare_node(settings, options));
-  options.identity_key = random_value<Key>();
-  const fs::path donor_key = beside_cluster_key(settings, "donor-key", "donor.key");
-  if (const Result<> added = options.cluster_keys.add_donor_key(donor_key, options.identity_key); !added)
-    return settings.blame("donor-key", added.error() + "; make this donor a key with `farfence admit`");
+  FARFENCE_TRY(prepare_donor_key(settings, options));
   FARFENCE_TRY(check_backing(settings, "size", donor::memory_needed(options)));
   return of_option(settings, "store", donor::check_store(options));
 }

@@ -51,9 +51,8 @@ wire::Reserved reserved_in(const Survey& survey) {
 
 // In the survey's order. The far memory is counted with what draining donors hold and dead ones held.
 FleetTable table_of(const Survey& survey) {
-  uint64_t of_hosts = 0;
-  for (const Node& host : survey.hosts)
-    of_hosts += host.status ? count_of(host, "committed_bytes") : bytes_kept_for(survey, host);
+  uint64_t of_hosts = total_of(survey.hosts, "committed_bytes");
+  for (const Node& host : survey.hosts) of_hosts += host.status ? 0 : bytes_kept_for(survey, host);
   const uint64_t copies = total_of(survey.donors, "committed_bytes") / kExtentBytes;
   const uint64_t thirds = total_of(survey.hosts, "three_copy_bytes") / kExtentBytes;
   const uint64_t pairs = (copies - std::min(copies, thirds) + 1) / kLeastCopies;

@@ -116,6 +116,24 @@ std::set<std::string> yeses_in(const Survey& survey) {
   return yeses;
 }
 
+// Anybody with the cluster key can add a host.
+TEST(Unknowns, NoHostsFiguresCancelAnothers) {
+  for (uint64_t seed = 1; seed <= 300; ++seed) {
+    Survey survey = RandomFleet(seed).whole();
+    const std::set<std::string> truths = yeses_in(survey);
+    Node liar = survey.hosts.front();
+    Json figures = liar.status->flatten();
+    for (Json& figure : figures) {
+      if (figure.is_number()) figure = -figure.get<uint64_t>();
+    }
+    liar.status = figures.unflatten();
+    liar.identity = liar.name = "liar";
+    survey.hosts.push_back(liar);
+    for (const std::string& yes : yeses_in(survey))
+      ASSERT_TRUE(truths.contains(yes)) << yes << ", with seed " << seed;
+  }
+}
+
 TEST(Unknowns, NoHiddenAnswerTurnsANoIntoAYes) {
   std::set<std::string> questions_with_a_yes;
   for (uint64_t seed = 1; seed <= 300; ++seed) {

@@ -96,19 +96,6 @@ Result<> check_not_a_copy(const fs::path& dir) {
       dir.string(), fs::canonical(original->dir).string(), cluster->record_path().string());
 }
 
-// A cluster key of the user's may need no admission key. If it does, the donors say so.
-Result<> admit_donors(const LocalCluster& cluster) {
-  const fs::path admission_key = admission_key_beside(cluster.key_path());
-  for (const LocalNode& node : cluster.nodes) {
-    const fs::path path = cluster.runtime_path(node, ".key");
-    if (node.is_host() || fs::exists(path) || !fs::exists(admission_key)) continue;
-    const auto key = read_key_file(admission_key).map(DonorKey::make);
-    FARFENCE_TRY(key);
-    FARFENCE_TRY(create_donor_key_file(path, *key));
-  }
-  return {};
-}
-
 }  // namespace
 
 Result<std::unique_ptr<LockFile>> LocalCluster::take_charge(const fs::path& dir) {
@@ -173,13 +160,12 @@ Result<> LocalCluster::prepare() {
     if (!(std::ofstream(operators_path(), std::ios::app) << *line << std::endl))
       return fail_errno("cannot write {}", operators_path().string());
   }
-  if (!fs::exists(key_path())) {
-    const bool lacks_admission_key = !fs::exists(admission_key_beside(key_path()));
-    FARFENCE_TRY(ClusterKeyFile::create(key_path()));
-    made_key = true;
-    made_admission_key |= lacks_admission_key;
-  }
-  return admit_donors(*this);
+  if (fs::exists(key_path())) return {};
+  const bool lacks_admission_key = !fs::exists(admission_key_beside(key_path()));
+  FARFENCE_TRY(ClusterKeyFile::create(key_path()));
+  made_key = true;
+  made_admission_key |= lacks_admission_key;
+  return {};
 }
 
 void LocalCluster::dismantle() {
@@ -235,7 +221,6 @@ std::vector<std::string> LocalCluster::command_line(const LocalNode& node) const
     words.push_back("--state-dir=" + runtime_path(node, ".state").string());
   } else {
     words.push_back("--store=" + runtime_path(node, ".store").string());
-    words.push_back("--donor-key=" + runtime_path(node, ".key").string());
   }
   words.push_back("--identity-dir=" + (dir / (node.name + ".identity")).string());
   words.insert(words.end(), node.flags.begin(), node.flags.end());

@@ -1,8 +1,7 @@
 // A cluster on one machine, as `farfence up` records it in its directory.
 //
 //   DIR/cluster.json, cluster.key, admission.key, NAME.log and NAME.identity outlast a reboot.
-//   DIR/run -> /dev/shm/farfence-XXXXXX has sockets, locks, page tables, stores, and the keys of the operator
-//   and the donors.
+//   DIR/run -> /dev/shm/farfence-XXXXXX has sockets, locks, page tables, stores and the operator's key.
 #pragma once
 
 #include <filesystem>

@@ -168,7 +168,7 @@ def test_by_default_every_socket_is_on_loopback(own_network, make_cluster, tmp_p
     cluster = make_cluster()
     common = flags(config="/dev/null", key_file=cluster.dir / "cluster.key", seeds="127.0.0.1:7400")
     memory = cluster.dir / "run"
-    cluster.spawn([FARFENCE, "donor", *common, "--donor-key", memory / "donor0.key",
+    cluster.spawn([FARFENCE, "donor", *common,
                    *flags(size="64M", store=memory / "lone.store", identity_dir=cluster.dir / "lone-donor.identity")])
     cluster.spawn([FARFENCE, "host", *common, *flags(cache="16M", socket=memory / "sockets/lone.sock",
                                                      state_dir=memory / "lone.state", identity_dir=tmp_path)])

@@ -41,7 +41,8 @@ def cluster_key_alone(rig):
 
 def test_strangers_with_the_cluster_key_get_no_page(own_network, make_cluster):
     rig = make_cluster(OwnKeyFiles, donors=2, donor_mib=128)
-    (rig.dir / "donor.key").unlink(missing_ok=True)  # They would find it.
+    for key in "donor.key", "admission.key":  # They would find these.
+        (rig.dir / key).unlink(missing_ok=True)
     for name in "donor2", "donor3":
         rig.key_file(name).write_text(cluster_key_alone(rig))
         rig.add_donor(mib=1024)
@@ -56,6 +57,23 @@ def test_strangers_with_the_cluster_key_get_no_page(own_network, make_cluster):
     recorder.do("work")
     rig.await_progress()
     rig.verify()
+
+
+def test_a_donor_beside_the_admission_key_admits_itself(make_rig):
+    rig = make_rig(donors=2)
+    (rig.dir / "donor.key").unlink()
+    rig.add_donor()
+    rig.await_health()
+    assert "admits itself" in rig.logs()["donor2"] and rig.status()["checks_donors"]
+    assert len({rig.report_of("donor2")["donor_key"] for _ in range(2)}) == 1
+
+    def refusal(**changes):
+        return execute(rig.command_of("donor2", check_config=True, **changes), check=False).stderr
+
+    assert "farfence admit" in refusal(donor_key=rig.dir / "misspelt")
+    (rig.dir / "admission.key").unlink()
+    farfence("keygen", "--admission", rig.dir / "admission.key")
+    assert "farfence admit" in refusal()
 
 
 def test_status_names_a_new_donor_until_it_is_admitted(rig):
