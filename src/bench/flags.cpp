@@ -112,8 +112,8 @@ void add_workload_options(CLI::App& app, WorkloadOptions& workload) {
     app.add_flag("--hints", workload.hints, "Call farfence_fetch before touching pages");
   }
   if (workload.kind == Kind::graph) {
-    add_size(app, "--sparse", workload.sparse_bytes, "Further memory, with one word written in each extent",
-             kExtentBytes);
+    add_size(app, "--sparse", workload.sparse_bytes, "Further memory, which is barely written");
+    add_size(app, "--spacing", workload.spacing, "Of the words that are written there");
     app.add_flag("--copies", workload.copies, "Read vertices with farfence_read")->needs("--hints");
     app.add_option("--starts", workload.starts, "Vertices that each query starts from")
         ->check(CLI::Range(1U, 1000U))

@@ -43,6 +43,7 @@ void add_large_command(CLI::App& bench, CLI::App& workloads) {
   chosen->add_options(app, 2s);
   app.add_option("--processes", chosen->count)->check(CLI::Range(1, 200))->capture_default_str();
   add_size(app, "--size", chosen->bytes, "That each commits", 16 * kMiB);
+  add_size(app, "--spacing", chosen->spacing, "Of the words that it writes there, before the restarts");
   add_size(app, "--graph-size", chosen->graph_bytes, "That each also uses, during the restarts", 16 * kMiB);
   app.add_option("--local", chosen->local_share, "The share of that graph that is reserved")
       ->check(CLI::Range(0.1, 2.0))

@@ -31,6 +31,9 @@ void add_phase_options(CLI::App& app, const std::shared_ptr<TwinCommand>& comman
   app.add_option("--rate", store.rate, "Queries a second")
       ->check(CLI::Range(1.0, 1e9))
       ->capture_default_str();
+  app.add_option("--hot-share", store.hot_share, "Of a graph's vertices, that get half of all accesses")
+      ->check(CLI::Range(1e-6, 0.5))
+      ->capture_default_str();
   app.add_option("--scanner", store.scanner,
                  "A shell command to run in place of the two scans. It must print once it is scanning");
   app.add_option("--only", store.phases, "These phases")
@@ -85,11 +88,11 @@ void add_saving_command(CLI::App& bench) {
   CLI::App& app =
       *bench.add_subcommand("saving", "The memory that can be far at a slowdown of 5%, beside scans");
   const auto command = std::make_shared<TwinCommand>();
-  command->store.bytes = 256 * kMiB;
+  command->store = {.bytes = 128 * kMiB, .rounds = 5};
   app.add_option("program", command->store.server,
                  "A server as for `store`, a language as for `service`, or duckdb or sqlite3")
       ->required();
-  add_turn_options(app, *command, 500ms);
+  add_turn_options(app, *command, 200ms);
   command->invocation.on_run(
       app, [command] { command->invocation.print(run_saving(command->invocation.setup, command->store)); });
 }

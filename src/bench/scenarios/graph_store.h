@@ -13,6 +13,8 @@ inline constexpr std::array<const char*, 5> kGraphStorePhases = {"paced", "most"
 struct GraphStore {
   std::string server;  // memcached, a program that speaks as Redis does, or a graph service's language.
   uint64_t bytes = 1536 * kMiB;
+  // Of the vertices. With a quarter cached, a query then misses about once.
+  double hot_share = 1.0 / 700;
   bool mix = false;           // Values that are read and replaced, in place of the graph.
   Traffic traffic;            // To those values.
   double local_share = 0.25;  // Of the twin's resident memory.

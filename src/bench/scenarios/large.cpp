@@ -78,6 +78,7 @@ std::vector<JobSpec> large_services(const LargeProcesses& large) {
   WorkloadOptions service = FullHost::for_this_machine().service;
   service.bytes = large.graph_bytes;
   service.sparse_bytes = large.bytes;
+  service.spacing = large.spacing;
   service.warm_up = 2;
   std::vector<JobSpec> specs;
   for (unsigned i = 0; i < large.count; ++i) {
@@ -139,7 +140,7 @@ Results run_large(Setup setup, const LargeProcesses& large) {
     for (const std::string part : {"steady", "in-order", "killed", "hung"}) {
       if (part == "steady" || wanted(part)) add_trouble(part, jobs, setup, large, results);
     }
-    show_progress("checking every extent");
+    show_progress("checking every word");
     jobs.stop();
   }
   results.summary =

@@ -9,9 +9,10 @@ inline constexpr std::array<const char*, 4> kLargeParts = {"calls", "in-order", 
 
 struct LargeProcesses {
   unsigned count = 48;
-  uint64_t bytes = 100 * kGiB;       // That each commits.
-  uint64_t graph_bytes = 64 * kMiB;  // That each uses besides, during the restarts.
-  double local_share = 0.25;         // Of that graph.
+  uint64_t bytes = 100 * kGiB;                   // That each commits.
+  uint64_t spacing = WorkloadOptions().spacing;  // Of the words that it writes there.
+  uint64_t graph_bytes = 64 * kMiB;              // That each uses besides, during the restarts.
+  double local_share = 0.25;                     // Of that graph.
   Duration hang = 5s;
   std::vector<std::string> parts{kLargeParts.begin(), kLargeParts.end()};
 };

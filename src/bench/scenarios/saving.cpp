@@ -14,10 +14,24 @@ constexpr double kHopelessSlowdown = 1.3;
 // Of the native twin's memory. With the first, everything is cached.
 constexpr std::array kLocalShares = {1.2, 0.9, 0.8, 0.7, 0.6, 0.5, 0.35, 0.25};
 
+struct Twinned {
+  uint64_t whole_bytes = 0;
+  std::function<double()> time_round;  // A turn of each twin. Gives the far one's slowdown.
+};
+
+// The first round warms up.
+double median_slowdown(const Twinned& program, unsigned rounds) {
+  program.time_round();
+  std::vector<double> slowdowns(rounds);
+  std::ranges::generate(slowdowns, program.time_round);
+  std::ranges::sort(slowdowns);
+  return slowdowns[rounds / 2];
+}
+
 // Lowers the program's share until it is clearly too slow. What it saves is that of the last share in the
 // unbroken series that were quick enough.
-Results find_saving(const Setup& setup, const Cluster& cluster, const std::string& program,
-                    uint64_t whole_bytes, const std::function<double(double share)>& slowdown_with) {
+Results find_saving(const Setup& setup, const GraphStore& options, const Cluster& cluster,
+                    const Twinned& program) {
   Jobs scans(cluster, setup.seed);
   start_scans_beside_twins(scans);
   const StolenTime stolen;
@@ -27,7 +41,9 @@ Results find_saving(const Setup& setup, const Cluster& cluster, const std::strin
   double saved = 0;
   for (const double share : kLocalShares) {
     if (worst > kHopelessSlowdown) break;
-    const double slowdown = slowdown_with(share);
+    show_progress(fmt::format("{:.0f}% local", share * 100));
+    cluster.give(kFarTwinsRun, static_cast<uint64_t>(share * static_cast<double>(program.whole_bytes)));
+    const double slowdown = median_slowdown(program, options.rounds);
     scans.check();
     worst = std::max(worst, slowdown);
     if (worst <= kAllowedSlowdown) saved = std::max(1 - share, 0.0);
@@ -36,8 +52,9 @@ Results find_saving(const Setup& setup, const Cluster& cluster, const std::strin
   }
   scans.stop();
   results.figures.push_back({"saved", "at a slowdown of 5%", Unit::share, saved, "goal", 0.5, at_least(1)});
-  results.summary = fmt::format("{} saves {:.0f}% of {}; slowdown by local share{}; {:.2f} cores stolen\n",
-                                program, saved * 100, format_size(whole_bytes), curve, stolen.cores());
+  results.summary =
+      fmt::format("{} saves {:.0f}% of {}; slowdown by local share{}; {:.2f} cores stolen\n", options.server,
+                  saved * 100, format_size(program.whole_bytes), curve, stolen.cores());
   return results;
 }
 
@@ -73,17 +90,11 @@ Results saving_of_joins(const Setup& setup, const GraphStore& options) {
   const uint64_t whole_bytes = resident_bytes_of(children_of(native.pids().front()).at(0));
   Jobs far(cluster, setup.seed);
   far.start({spec});
-  Results results = find_saving(setup, cluster, options.server, whole_bytes, [&](double share) {
-    cluster.give(kFarTwinsRun, static_cast<uint64_t>(share * static_cast<double>(whole_bytes)));
-    joins_a_second(far);
-    double native_sum = 0;
-    double far_sum = 0;
-    for (unsigned round = 0; round < options.rounds; ++round) {
-      native_sum += joins_a_second(native);
-      far_sum += joins_a_second(far);
-    }
-    return native_sum / far_sum;
-  });
+  const auto time_round = [&] {
+    const double far_rate = joins_a_second(far);
+    return joins_a_second(native) / far_rate;
+  };
+  Results results = find_saving(setup, options, cluster, {whole_bytes, time_round});
   native.stop();
   far.stop();
   return results;
@@ -91,17 +102,19 @@ Results saving_of_joins(const Setup& setup, const GraphStore& options) {
 
 }  // namespace
 
-Results run_saving(const Setup& setup, GraphStore options) {
+Results run_saving(const Setup& setup, const GraphStore& options) {
   if (options.server.ends_with("duckdb") || options.server.ends_with("sqlite3"))
     return saving_of_joins(setup, options);
-  options.phases = {"scans"};
-  options.local_share = 0.5;  // While it is loaded.
-  Twins twins(setup, options);
-  return find_saving(setup, twins.cluster(), options.server, twins.whole_bytes(), [&](double share) {
-    twins.keep_local(share);
+  GraphStore one_round = options;
+  one_round.phases = {"scans"};
+  one_round.local_share = 0.5;  // While it is loaded.
+  one_round.rounds = 1;
+  Twins twins(setup, one_round);
+  const auto time_round = [&] {
     const auto [native, far] = twins.in_turn(0);
     return native.answered.per_second() / far.answered.per_second();
-  });
+  };
+  return find_saving(setup, options, twins.cluster(), {twins.whole_bytes(), time_round});
 }
 
 }  // namespace farfence::bench

@@ -6,6 +6,6 @@
 namespace farfence::bench {
 
 // The server may also be an engine that joins.
-Results run_saving(const Setup& setup, GraphStore options);
+Results run_saving(const Setup& setup, const GraphStore& options);
 
 }  // namespace farfence::bench

@@ -55,7 +55,8 @@ Results run_together(Setup setup, const Together& together) {
   const DividedCluster cluster(setup.cluster);
   Results results{.seed = setup.seed};
   // The best order runs about as many at a time as fit.
-  const size_t fitting = std::clamp<size_t>(setup.cluster.cache_bytes / together.bytes, 1, specs.size());
+  const uint64_t job_bytes = together.bytes * (together.engine.empty() ? 1 : 2);
+  const size_t fitting = std::clamp<size_t>(setup.cluster.cache_bytes / job_bytes, 1, specs.size());
   double best = HUGE_VAL;
   for (size_t at_once = std::max<size_t>(fitting, 3) - 2; at_once <= std::min(fitting + 1, specs.size());
        ++at_once) {

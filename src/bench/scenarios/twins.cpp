@@ -23,7 +23,7 @@ VertexId vertices_of(const GraphStore& options) {
 Twins::Twins(const Setup& setup, const GraphStore& options)
     : setup_(setup),
       options_(options),
-      graph_(vertices_of(options),
+      graph_(vertices_of(options), options.hot_share,
              options.is_service() ? Adjacency::Edges::shuffled : Adjacency::Edges::sorted, setup.seed),
       native_(start("natively", {}, {})),
       whole_bytes_(weigh_native()),

@@ -13,15 +13,13 @@ namespace farfence::bench {
 namespace {
 
 constexpr double kLeastDegree = 28;
-// Half of all accesses go to this share of the vertices. With a quarter cached, a query then misses about
-// once.
-constexpr double kHeadShare = 1.0 / 700;
 constexpr double kMostDegree = 500;  // Redis keeps sets of up to 512 integers compact, and in order.
 constexpr double kDegreeExponent = 1.5;
 
 }  // namespace
 
-Adjacency::Adjacency(VertexId vertices, Edges order, uint64_t seed) : lists_(vertices) {
+Adjacency::Adjacency(VertexId vertices, double hot_share, Edges order, uint64_t seed)
+    : hot_share_(hot_share), lists_(vertices) {
   const auto make_part = [&](uint64_t part, uint64_t parts) {
     for (VertexId vertex = vertices * part / parts; vertex < vertices * (part + 1) / parts; ++vertex) {
       Dice dice(seed, vertex);
@@ -39,7 +37,7 @@ Adjacency::Adjacency(VertexId vertices, Edges order, uint64_t seed) : lists_(ver
 }
 
 VertexId Adjacency::draw(Dice& dice) const {
-  return scatter(static_cast<uint32_t>(draw_position(dice, kHeadShare) * size()), size());
+  return scatter(static_cast<uint32_t>(draw_position(dice, hot_share_) * size()), size());
 }
 
 }  // namespace farfence::bench

@@ -15,7 +15,8 @@ class Adjacency {
  public:
   enum class Edges : bool { sorted, shuffled };
 
-  Adjacency(VertexId vertices, Edges order, uint64_t seed);
+  // About half of all draws go to `hot_share` of the vertices.
+  Adjacency(VertexId vertices, double hot_share, Edges order, uint64_t seed);
 
   [[nodiscard]] VertexId size() const { return lists_.size(); }
   // Never empty.
@@ -24,6 +25,7 @@ class Adjacency {
   VertexId draw(Dice& dice) const;
 
  private:
+  double hot_share_;
   std::vector<std::vector<VertexId>> lists_;
 };
 

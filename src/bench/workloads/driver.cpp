@@ -45,7 +45,7 @@ class Driver {
     mallopt(M_ARENA_MAX, 1);  // Or each thread would commit an extent as it ends.
     meter_.thread_count = options_.threads;
     std::optional<SparsePages> sparse;
-    if (options_.sparse_bytes > 0) sparse.emplace(options_.sparse_bytes, options_.seed);
+    if (options_.sparse_bytes > 0) sparse.emplace(options_.sparse_bytes, options_.spacing, options_.seed);
     Report report = measure(duration);
     Worker checker(meter_, 0, options_.seed);
     if (options_.reread) workload_.reread(checker);

@@ -42,7 +42,10 @@ std::vector<std::string> WorkloadOptions::arguments() const {
   if (batch != defaults(kind).batch) words.push_back(fmt::format("--batch={}", batch));
   if (threads != defaults(kind).threads) words.push_back(fmt::format("--threads={}", threads));
   if (starts != 1) words.push_back(fmt::format("--starts={}", starts));
-  if (sparse_bytes != 0) words.push_back(fmt::format("--sparse={}", sparse_bytes));
+  if (sparse_bytes != 0) {
+    words.push_back(fmt::format("--sparse={}", sparse_bytes));
+    words.push_back(fmt::format("--spacing={}", spacing));
+  }
   if (zipf != 0) words.push_back(fmt::format("--zipf={}", zipf));
   if (kind == Kind::join) words.push_back("--engine=" + engine);
   if (hints) words.emplace_back("--hints");

@@ -26,7 +26,8 @@ inline constexpr std::array<std::string_view, 4> kOrderNames = {"forward", "back
 struct WorkloadOptions {
   Kind kind{};
   uint64_t bytes = 0;
-  uint64_t sparse_bytes = 0;  // Committed besides, with one word written in each extent.
+  uint64_t sparse_bytes = 0;  // Committed besides, with one word written in each `spacing` bytes.
+  uint64_t spacing = 64 * kMiB;
   uint64_t seed = 0;
   uint32_t threads = 1;
   uint32_t ahead = 0;   // Queries of a random reader that are prefetched.

@@ -1,33 +1,33 @@
 #pragma once
 
-#include "base/geometry.h"
 #include "bench/workloads/memory.h"
 #include "bench/workloads/workload.h"
 
 namespace farfence::bench {
 
-// Much committed memory at little cost: one word is written in each extent.
+// Much committed memory at little cost: one word is written in each `spacing` bytes.
 class SparsePages {
  public:
-  SparsePages(uint64_t bytes, uint64_t seed)
-      : seed_(seed), extents_(bytes / kExtentBytes, Place::under_test) {
-    for (uint32_t extent = 0; extent < extents_.size(); ++extent) word_in(extent) = stamp(seed_, extent, 0);
+  SparsePages(uint64_t bytes, uint64_t spacing, uint64_t seed)
+      : seed_(seed),
+        part_words_(spacing / sizeof(uint64_t)),
+        words_(bytes / sizeof(uint64_t), Place::under_test) {
+    for (uint32_t part = 0; part < words_.size() / part_words_; ++part) word_in(part) = stamp(seed_, part, 0);
   }
 
   void reread(Worker& worker) const {
-    for (uint32_t extent = 0; extent < extents_.size(); ++extent)
-      worker.expect(word_in(extent) == stamp(seed_, extent, 0), &word_in(extent));
+    for (uint32_t part = 0; part < words_.size() / part_words_; ++part)
+      worker.expect(word_in(part) == stamp(seed_, part, 0), &word_in(part));
   }
 
  private:
-  using Words = std::array<uint64_t, kExtentBytes / sizeof(uint64_t)>;
-
-  [[nodiscard]] uint64_t& word_in(uint32_t extent) const {
-    return extents_[extent][Dice(seed_, extent).below(std::tuple_size_v<Words>)];
+  [[nodiscard]] uint64_t& word_in(uint32_t part) const {
+    return words_[(part * part_words_) + (Dice(seed_, part).next() % part_words_)];
   }
 
   uint64_t seed_;
-  MappedArray<Words> extents_;
+  uint64_t part_words_;
+  MappedArray<uint64_t> words_;
 };
 
 }  // namespace farfence::bench
