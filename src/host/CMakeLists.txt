@@ -51,14 +51,19 @@ add_library(farfence_pager STATIC
   pools/pools.cpp
   pools/roster.cpp
   pools/turn_queue.cpp
+  replicas/agenda.cpp
   replicas/audits.cpp
   replicas/clearing.cpp
   replicas/clone_room.cpp
   replicas/commitment.cpp
   replicas/extent_map.cpp
+  replicas/extent_tally.cpp
   replicas/grants.cpp
   replicas/inquest.cpp
+  replicas/known_donors.cpp
   replicas/repair.cpp
+  replicas/routes.cpp
+  replicas/surplus.cpp
   state/records.cpp)
 target_link_libraries(farfence_pager PUBLIC
   farfence_cache farfence_crypto farfence_room farfence_wire absl::btree absl::flat_hash_map absl::inlined_vector

@@ -61,8 +61,8 @@ BUGS = {
              "return census;"),
     ],
     "a host that was paused frees a copy on old word of the others": [
-        Edit("src/host/replicas/extent_map.cpp", "if (!written(extent)) return fleet_.copies.release(copy);",
-             "if (committed(extent)) return fleet_.copies.release(copy);"),
+        Edit("src/host/replicas/surplus.cpp", "if (!map.written(extent)) return fleet.copies.release(copy);",
+             "if (map.committed(extent)) return fleet.copies.release(copy);"),
     ],
     "a host takes a restarted donor's word for its copies": [
         Edit("src/host/replicas/audits.cpp", "|| digest != result.digest)",
@@ -81,7 +81,7 @@ BUGS = {
         Edit("src/donor/rescuer.cpp", "equal.size() >= wire::copies_wanted(own.ticket)", "equal.size() >= 2"),
     ],
     "a host that has two copies gives up a third that it cannot reach": [
-        Edit("src/host/replicas/extent_map.cpp", "(kept.size() == wanted() ||", "(true ||"),
+        Edit("src/host/replicas/surplus.cpp", "(kept.size() == map.wanted() ||", "(true ||"),
     ],
     "no copy moves to make room": [Edit(CLEARING, "(may_move || may_yield)", "((may_move && false) || may_yield)")],
     "no third copy gives up its room": [Edit(CLEARING, "partners.size() >= kLeastCopies &&", "false &&")],

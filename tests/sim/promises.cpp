@@ -129,7 +129,7 @@ void Promises::check_third_copy(const Process& process, Page page, DonorSet hold
   wire::Version& claimed = stored_thrice_[{process.name, page}];
   const Extent extent = extent_of(page);
   if (process.map != nullptr && process.map->whole(extent) &&
-      !(damage_needs_checks && process.map->totals().unchecked != 0))
+      !(damage_needs_checks && process.map->tally().totals().unchecked != 0))
     claimed = process.record->versions[page];
   if (stage_.now() < thirds_may_yield_until_ && (process.map == nullptr || !process.map->whole(extent)))
     claimed = 0;
@@ -201,7 +201,7 @@ void Promises::check_sums(const Daemon& daemon) const {
   bool has_clones = false;
   for (const Service& service : daemon.services()) {
     const Process& process = service.process();
-    const std::optional<host::ExtentSums> own = process.map->recount();
+    const std::optional<host::ExtentSums> own = process.map->tally().recount();
     require(own.has_value(), "books: the totals of {} differ from a recount", process.name);
     sums += *own;
     has_clones |= process.program->is_forking() || !covers(process);
@@ -286,7 +286,8 @@ void Promises::check_room(const Process& process, Extent extent) const {
 
 // New room for three copies needs three domains.
 bool Promises::may_lack_room(const Process& process) const {
-  if (damaged.count() > 1 && process.map != nullptr && process.map->has_homeless_extent()) return true;
+  if (damaged.count() > 1 && process.map != nullptr && process.map->tally().has_homeless_extent())
+    return true;
   DonorSet living;
   for (const DonorNode& donor : donors_) living[donor.plan().id] = donor.store() != nullptr;
   uint32_t taken = 0;

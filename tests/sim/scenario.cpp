@@ -229,7 +229,7 @@ class Scenario {
       return false;
     stage_.schedule.run_for(host::WriteRoom::kPatienceWithOutage);
     world_.for_each_process([&](Process& process) {
-      if (!process.map->has_homeless_extent()) return;
+      if (!process.map->tally().has_homeless_extent()) return;
       require(process.has_exited || process.program->idle(), "progress: an access to lost memory waits:{}",
               describe());
       stage_.note(process.name, "has lost memory that gets no place");

@@ -456,7 +456,7 @@ TEST_F(FleetTest, ADonorThatReturnsIsAuditedWithoutWaitingForItsReplacement) {
   FakeDonor& replacement = donors_.at(3 - copies[0].donor() - copies[1].donor());
   absent.alive = replacement.finishes_syncs = false;
   replicas_.map.set_complete(0, copies[0].id(), false);
-  replicas_.map.note_waiter(0, ExtentMap::Waiter::read);
+  replicas_.map.note_waiter(0, Waiter::read);
   ASSERT_TRUE(run_until([&] { return replacement.syncs != 0; }, 1s));
   absent.alive = true;
   EXPECT_TRUE(run_until([&] { return absent.syncs != 0; }, 300ms));
@@ -680,10 +680,10 @@ TEST_F(TrialsTest, ThePrompterCopyIsRead) {
   grow_queue(usual, 40ms);
   run_for(1s);
   EXPECT_NE(replicas_.map.read_order(0)[0].donor(), usual);
-  EXPECT_NE(DonorIndex(replicas_.map.first_to_read(0).donor), usual);
+  EXPECT_NE(DonorIndex(replicas_.map.routes().first_to_read(0).donor), usual);
   donors_[usual].queue = {};
   run_for(3s);
-  EXPECT_EQ(DonorIndex(replicas_.map.first_to_read(0).donor), usual);
+  EXPECT_EQ(DonorIndex(replicas_.map.routes().first_to_read(0).donor), usual);
 }
 
 }  // namespace

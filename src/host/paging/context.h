@@ -97,7 +97,7 @@ struct Context : PartitionParts {
   // Starts to bring what a miss needs into the CPU's cache, so that the waits overlap. For any thread.
   void anticipate(Page page) const {
     table.anticipate(page);
-    map.anticipate(extent_of(page));
+    map.routes().anticipate(extent_of(page));
     habits.anticipate(page);
     for (const channel::PageBits* bits : {&channel.foreign, &channel.used})
       __builtin_prefetch(&bits->words[page / 64]);

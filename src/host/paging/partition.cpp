@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "host/fleet/process_groups.h"
+
 namespace farfence::host {
 namespace {
 
@@ -22,7 +24,7 @@ void bring_forward(std::atomic<Instant>& time, Instant to) {
 
 Partition::Partition(const PartitionParts& parts)
     : context_(parts), repair_(context_.map, parts.replicas.grants, parts.fleet, *this) {
-  context_.map.draw_on(context_.run.room);
+  context_.map.tally().draw_on(context_.run.room);
   context_.channel.daemon_incarnation = parts.fleet.incarnation();
   context_.channel.commits_on_touch = parts.run.commit == channel::Commit::touch;
 }
@@ -392,7 +394,7 @@ void Partition::take_read_ahead(Lane& lane, Instant now) {
 void Partition::take_failures(const Lane& lane, Instant now) {
   read_log();
   if (loader_.take_failures(lane, now)) context_.surroundings.wake_for_faults();
-  if (needs_waking(context_.map.has_changed() || context_.map.wants_read_back()))
+  if (needs_waking(context_.map.has_changed() || context_.map.agenda().wants_read_back()))
     context_.surroundings.wake_for_upkeep();
 }
 
@@ -459,9 +461,9 @@ PartitionReport Partition::report() {
                          .shortage = repair_.shortage(),
                          .reads_blocked = loader_.blocked(),
                          .pages_in_doubt = repair_.in_doubt()};
-  report.committed_extents = map.count_committed();
+  report.committed_extents = map.tally().count_committed();
   report.three_copy_extents = map.wanted() > kLeastCopies ? report.committed_extents : 0;
-  report.extents_by_donors = map.totals().by_donors;
+  report.extents_by_donors = map.tally().totals().by_donors;
   report.written_pages = context_.table.written_pages();
   const auto add_risks = [&](const ExtentTotals& totals) {
     report.single_copy_extents += totals.single_copy;
@@ -471,7 +473,7 @@ PartitionReport Partition::report() {
     for (const auto& [donor, count] : totals.sole_copies) report.sole_copies[donor] += count;
     for (const auto& [holders, count] : totals.by_holders) report.extents_by_holders[holders] += count;
   };
-  add_risks(map.totals());
+  add_risks(map.tally().totals());
   if (Snapshot* snapshot = calls_.snapshot()) add_risks(snapshot->clone_totals());
   return report;
 }

@@ -101,7 +101,8 @@ void Audits::on_reply(const wire::Header& header, wire::Reader reader) {
   auto& [topic, queue] = *found;
   fleet_.repairs.end_asking(topic.donor, terms_of(topic.depth).asking);
   const auto results = reader.take<wire::AuditResult>(queue.asked.size());
-  if (!map_.is_current(topic.donor, header) || header.status != wire::Status::ok || results.empty()) return;
+  if (!map_.donors().is_current(topic.donor, header) || header.status != wire::Status::ok || results.empty())
+    return;
   for (size_t index = 0; index < results.size(); ++index)
     judge(topic.depth, queue.asked[index], results[index]);
   queue.asked.clear();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "host/replicas/extent_ring.h"
+#include "host/replicas/surplus.h"
 
 namespace farfence::host {
 namespace {
@@ -87,7 +88,7 @@ bool Clearing::depart(Extent extent, const Copy& copy, const Copies& partners, I
                     {.ceiling = wire::kFullCeiling, .sound_only = true, .need = summons->may_take},
                     now) == channel::Refusal::none;
   if (moves) {
-    map_.set_leaving(extent, copy.id());
+    map_.agenda().set_leaving(extent, copy.id());
   } else if (!summons->for_a_second || !can_do_with(partners)) {
     return false;
   }
@@ -99,13 +100,14 @@ bool Clearing::depart(Extent extent, const Copy& copy, const Copies& partners, I
 bool Clearing::goes_on(Extent extent, const Departure& departure) {
   const wire::CopyId id = departure.copy.id;
   if (map_.find(extent, id) == nullptr) return false;
-  if (departure.moves) return map_.leaving(extent) == id;
+  if (departure.moves) return map_.agenda().leaving(extent) == id;
   const Copies partners = all_but(copies_at_rest(extent), id);
-  return wants_.any_shortfall() && can_do_with(partners) && !map_.give_up_third(extent, id, partners);
+  return wants_.any_shortfall() && can_do_with(partners) &&
+         !give_up_third(map_, fleet_, extent, id, partners);
 }
 
 bool Clearing::can_do_with(const Copies& partners) const {
-  return partners.size() >= kLeastCopies && !map_.any_avoided(partners);
+  return partners.size() >= kLeastCopies && !map_.donors().any_avoided(partners);
 }
 
 Copies Clearing::copies_at_rest(Extent extent) const {
@@ -114,7 +116,7 @@ Copies Clearing::copies_at_rest(Extent extent) const {
   for (const Copy& copy : map_.copies(extent)) {
     const DonorView& donor = map_.view()[copy.donor()];
     if (!donor.takes_copies()) continue;
-    if (!copy.complete || map_.shares_domain(copy, copies)) return {};
+    if (!copy.complete || map_.donors().shares_domain(copy, copies)) return {};
     copies.push_back(copy);
   }
   return copies.size() >= kLeastCopies && copies.size() <= map_.wanted() ? copies : Copies();

@@ -10,7 +10,7 @@ namespace farfence::host {
 // begins a move: Repair fills the new copy, and frees the old. See docs/architecture.md, "Making room".
 class Clearing {
  public:
-  Clearing(ExtentMap& map, Grants& grants, Wants& wants) : map_(map), grants_(grants), wants_(wants) {}
+  Clearing(ExtentMap& map, Grants& grants, Fleet& fleet) : map_(map), grants_(grants), fleet_(fleet) {}
   Clearing(const Clearing&) = delete;
   ~Clearing();
 
@@ -38,7 +38,8 @@ class Clearing {
 
   ExtentMap& map_;
   Grants& grants_;
-  Wants& wants_;
+  Fleet& fleet_;
+  Wants& wants_ = fleet_.wants;
   Unplaced stuck_{map_, wants_};  // On a donor that shrinks.
   std::map<Extent, Departure> departures_;
   Extent last_considered_ = 0;

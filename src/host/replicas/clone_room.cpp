@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "host/fleet/balancer.h"
+#include "host/fleet/process_groups.h"
 #include "host/replicas/commitment.h"
 
 namespace farfence::host {
@@ -34,7 +35,7 @@ Ceiling halfway_from_mean(const FleetView& fleet, Ceiling ceiling) {
 
 bool CloneRoom::is_crowded(const ExtentMap& map, const Fleet& fleet) {
   const Pairs crowded = fleet.placer.crowded_pairs();
-  return !crowded.empty() && std::ranges::any_of(map.totals().by_donors, [&](const auto& counted) {
+  return !crowded.empty() && std::ranges::any_of(map.tally().totals().by_donors, [&](const auto& counted) {
     const DonorSet& donors = counted.first;
     return std::ranges::find_first_of(donors, partners_of(donors, crowded)) != donors.end();
   });
@@ -77,7 +78,7 @@ std::optional<Refusal> CloneRoom::step(Instant now) {
     enter(Stage::moving, now);
     return std::nullopt;
   }
-  if (fleet_.room.may_fit_later(map_.count_committed(), map_.wanted())) {
+  if (fleet_.room.may_fit_later(map_.tally().count_committed(), map_.wanted())) {
     enter(Stage::asking, now + Commitment::kRestWhileDonorsGrow);
     standstill_.end();
     return std::nullopt;
@@ -100,7 +101,7 @@ bool CloneRoom::ask_others_to_move() {
   // A copy moves with its clone, so each donor may be left with one place that is of no use.
   return claim_.ask_for_room(fleet_.wants, map_.view().size()) ||
          fleet_.balancer.spread_room(halfway_from_mean(fleet_.view(), ceiling_),
-                                     map_.count_committed() * map_.wanted());
+                                     map_.tally().count_committed() * map_.wanted());
 }
 
 bool CloneRoom::plan() {
@@ -171,10 +172,10 @@ void CloneRoom::start_moves() {
     const auto leaving = std::ranges::find(copies, from, &Copy::donor);
     if (map_.settled(extent) && leaving != copies.end() &&
         std::ranges::count(copies, to, &Copy::donor) == 0) {
-      map_.set_leaving(extent, leaving->id());
+      map_.agenda().set_leaving(extent, leaving->id());
       grants_.add_copy_on(extent, to, ceiling_);
     }
-    map_.note_waiter(extent, ExtentMap::Waiter::read);
+    map_.note_waiter(extent, Waiter::read);
     moving_.push_back(extent);
   }
 }

@@ -4,6 +4,7 @@
 
 #include "host/fleet/balancer.h"
 #include "host/fleet/discovery.h"
+#include "host/fleet/process_groups.h"
 
 namespace farfence::host {
 
@@ -14,7 +15,7 @@ Commitment::Commitment(ExtentMap& map, Grants& grants, Fleet& fleet, std::vector
       grants_(grants),
       fleet_(fleet),
       extents_(std::move(extents)),
-      claim_(fleet.room, map.run_room(), claim, extents_.size(), map.wanted()) {}
+      claim_(fleet.room, map.tally().run_room(), claim, extents_.size(), map.wanted()) {}
 
 std::optional<Refusal> Commitment::step(Instant now) {
   Budget ample(INT32_MAX);
@@ -106,7 +107,8 @@ bool Commitment::inform(bool patient, Instant now) {
 
 // A process that lacks a third copy already would wait in vain at every allocation.
 bool Commitment::do_without_third(bool has_waited) {
-  if (copies_ == kLeastCopies || !claim_.is_covered() || (!has_waited && map_.totals().missing_third == 0))
+  if (copies_ == kLeastCopies || !claim_.is_covered() ||
+      (!has_waited && map_.tally().totals().missing_third == 0))
     return false;
   copies_ = kLeastCopies;
   return true;
@@ -148,7 +150,7 @@ std::optional<Refusal> Commitment::place_missing(Budget& budget, Instant now) {
     for (const Copy& copy : map_.copies(extent)) {
       if (!map_.view()[copy.donor()].up()) map_.remove(extent, copy.id());  // Nothing is in it yet.
     }
-    for (Copies copies = map_.copies(extent); map_.domains_of(copies) < copies_;
+    for (Copies copies = map_.copies(extent); map_.donors().domains_of(copies) < copies_;
          copies = map_.copies(extent)) {
       const wire::Need need = copies.size() < kLeastCopies ? claim_.need() : wire::Need::further;
       const Refusal refusal = grants_.place(extent, copies, {.ceiling = ceiling, .need = need}, now);

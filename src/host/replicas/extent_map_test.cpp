@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "host/fleet/host_copies.h"
+#include "host/replicas/surplus.h"
 
 namespace farfence::host {
 namespace {
@@ -22,7 +23,7 @@ class ExtentMapTest : public testing::Test, Sender {
       map_.commit(extent);
       record_.as<PartitionRecord>()->extents[extent].written = true;
     }
-    while (map_.take_changed()) continue;
+    while (map_.agenda().take_changed()) continue;
   }
 
   void add_copy(Extent extent, DonorIndex donor) {
@@ -59,8 +60,8 @@ TEST_F(ExtentMapTest, ARestartIsFollowedInStepsButNoCopyThereCountsMeanwhile) {
   generations_[0] = 7;
   hear_donors();
   map_.refresh();
-  EXPECT_LT(map_.totals().single_copy, kExtents / 50);
-  EXPECT_EQ(map_.totals().unchecked, kExtents);
+  EXPECT_LT(map_.tally().totals().single_copy, kExtents / 50);
+  EXPECT_EQ(map_.tally().totals().unchecked, kExtents);
   EXPECT_FALSE(map_.safe(kLast));
   EXPECT_EQ(std::ranges::count(map_.copies(kLast), true, &Copy::complete), 1);
 
@@ -70,7 +71,7 @@ TEST_F(ExtentMapTest, ARestartIsFollowedInStepsButNoCopyThereCountsMeanwhile) {
   for (const Extent extent : {Extent{0}, kLast})
     EXPECT_TRUE(std::ranges::none_of(map_.copies(extent), &Copy::complete));
   while (map_.refresh()) continue;
-  EXPECT_EQ(map_.totals().sourceless, kExtents);
+  EXPECT_EQ(map_.tally().totals().sourceless, kExtents);
   EXPECT_TRUE(std::ranges::all_of(map_.copies(kLast), &Copy::doubted));
 }
 
@@ -88,7 +89,7 @@ TEST_F(ExtentMapTest, ANewCopyOnAForgerCountsOnlyOnceItIsReadBack) {
 
 TEST_F(ExtentMapTest, AThirdCopyStaysUntilTheOthersAreChecked) {
   add_copy(0, 2);
-  const auto keep_two = [&] { return map_.keep_only(0, {map_.copies(0)[0], map_.copies(0)[1]}); };
+  const auto keep_two = [&] { return keep_only(map_, fleet_, 0, {map_.copies(0)[0], map_.copies(0)[1]}); };
   map_.set_audited(0, map_.copies(0)[0].id(), wire::Depth::labels);
   EXPECT_TRUE(map_.safe(0));
   EXPECT_FALSE(keep_two());

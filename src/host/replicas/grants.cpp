@@ -2,6 +2,8 @@
 
 #include "host/fleet/host_room.h"
 #include "host/fleet/placer.h"
+#include "host/fleet/process_groups.h"
+#include "host/replicas/surplus.h"
 
 namespace farfence::host {
 
@@ -31,7 +33,7 @@ channel::Refusal Grants::place(Extent extent, const Copies& partners, PlacementR
   request.cut_off = cut_off;
   const auto placed = fleet_.placer.place_copy(request, map_.groups().of(extent), now);
   if (!placed) return placed.error();
-  map_.make_way(extent, partners);
+  make_way(map_, fleet_, extent, partners);
   ask(extent, *placed, request.ceiling);
   pending_[placed->id].despite_drain = request.despite_drain;
   return channel::Refusal::none;
@@ -115,7 +117,7 @@ Instant Grants::send(Outgoing& outgoing, Instant now) {
 void Grants::on_reply(const wire::Header& header, wire::Reader reader) {
   for (const wire::GrantItem& answer : reader.take<wire::GrantItem>(header.count)) {
     const auto found = pending_.find(answer.copy);
-    if (found == pending_.end() || !map_.is_current(found->second.donor, header)) continue;
+    if (found == pending_.end() || !map_.donors().is_current(found->second.donor, header)) continue;
     if (answer.status == wire::Status::drain_unheard) {
       fleet_.watch.ask_for_news(found->second.donor);
       found->second.sendings = {};

@@ -52,7 +52,7 @@ Inquest::Question Inquest::question_for(Extent extent, const Copy& target, uint6
   // A copy that leaves fills its successor. Otherwise both that remain would rest on one donor's word.
   const auto staying = std::ranges::stable_partition(sources, [&](const Copy& copy) {
     const DonorView& donor = map_.view()[copy.donor()];
-    return copy.complete && !donor.ailing() && (donor.draining || copy.id() == map_.leaving(extent));
+    return copy.complete && !donor.ailing() && (donor.draining || copy.id() == map_.agenda().leaving(extent));
   });
   question.hands_on = staying.begin() != sources.begin();
   return question;

@@ -6,13 +6,14 @@
 #include "host/fleet/balancer.h"
 #include "host/fleet/host_room.h"
 #include "host/fleet/placer.h"
+#include "host/fleet/process_groups.h"
+#include "host/replicas/surplus.h"
 
 namespace farfence::host {
 namespace {
 
 using channel::Refusal;
 using Asking = RepairThrottle::Asking;
-using Waiter = ExtentMap::Waiter;
 
 constexpr ptrdiff_t kJobsAtOnce = 16;
 constexpr size_t kExtentsConsidered = 1024;  // For moves, in one round. Faults wait meanwhile.
@@ -48,7 +49,7 @@ Instant Repair::run(Outgoing& outgoing, Instant now) {
     retry_at_ = parked_thirds_.empty() ? kNever : now + kRetry;
   }
   for (size_t left = kChangesAtOnce; left != 0; --left) {
-    const std::optional<Extent> extent = map_.take_changed();
+    const std::optional<Extent> extent = map_.agenda().take_changed();
     if (!extent) break;
     reconcile(*extent, now);
   }
@@ -88,7 +89,7 @@ void Repair::start_jobs(ExtentRing& queue, JobBound& bound, wire::SyncRank rank,
 // staying.
 Copies Repair::keepers(Extent extent) const {
   Copies candidates = map_.copies(extent);
-  const wire::CopyId leaving = map_.leaving(extent);
+  const wire::CopyId leaving = map_.agenda().leaving(extent);
   std::ranges::sort(candidates, {}, [&](const Copy& copy) {
     return std::tuple(map_.view()[copy.donor()].avoided(), copy.id() == leaving, !copy.complete,
                       !copy.doubted, copy.unchecked, copy.failed_pulls, copy.id());
@@ -97,7 +98,7 @@ Copies Repair::keepers(Extent extent) const {
   for (const Copy& copy : candidates) {
     const DonorView& donor = map_.view()[copy.donor()];
     if (!donor.takes_copies() || kept.size() == map_.wanted()) continue;
-    if (!map_.shares_domain(copy, kept)) kept.push_back(copy);
+    if (!map_.donors().shares_domain(copy, kept)) kept.push_back(copy);
   }
   return kept;
 }
@@ -128,42 +129,42 @@ void Repair::unqueue(Extent extent) {
 void Repair::reconcile(Extent extent, Instant now) {
   unqueue(extent);
   if (!map_.committed(extent)) return finish(extent);
-  if (map_.take_news_of_stray(extent) && pages_.revive(extent)) {
+  if (map_.agenda().take_news_of_stray(extent) && pages_.revive(extent)) {
     inquest_.close(extent);
     for (const Copy& copy : map_.copies(extent)) {
       map_.set_complete(extent, copy.id(), false);
       map_.note_unread(extent, copy.id());  // It may still have a forgery of a page that was lost.
     }
   }
-  map_.adopt_spares(extent);
+  adopt_spares(map_, fleet_, extent);
   relieve(extent, now);
   audits_.consider(extent);
   const Copies kept = keepers(extent);
   unplaced_.note_partners(extent, kept);
   if (kept.size() == map_.wanted() && are_complete(kept)) {
-    const wire::CopyId leaving = map_.leaving(extent);
-    map_.clear_waiters(extent);
-    if (!map_.any_avoided(kept)) map_.make_do(extent, false);
+    const wire::CopyId leaving = map_.agenda().leaving(extent);
+    map_.agenda().clear_waiters(extent);
+    if (!map_.donors().any_avoided(kept)) map_.make_do(extent, false);
     finish(extent);
-    if (!map_.keep_only(extent, kept)) map_.set_leaving(extent, leaving);
+    if (!keep_only(map_, fleet_, extent, kept)) map_.agenda().set_leaving(extent, leaving);
     return;
   }
   if (are_complete(kept)) {
     inquest_.close(extent);
-    map_.keep_only(extent, kept);
+    keep_only(map_, fleet_, extent, kept);
   }
   const Copies copies = map_.copies(extent);
   for (const Copy& copy : copies) {
     if (copy.forgery != Forgery::none && map_.view()[copy.donor()].up())
-      map_.ask_for_read_back(extent, copy.id());
+      map_.agenda().ask_for_read_back(extent, copy.id());
   }
   if (map_.written(extent) && std::ranges::none_of(copies, &Copy::granted)) lose_all(extent, now);
 
   // A write needs only places to go. The copying can wait to see whether the donor comes back.
-  const bool write_lacks_places =
-      map_.waited_for(extent, Waiter::write) && map_.domains_of(map_.write_targets(extent)) < map_.wanted();
+  const bool write_lacks_places = map_.agenda().waited_for(extent, Waiter::write) &&
+                                  map_.donors().domains_of(map_.write_targets(extent)) < map_.wanted();
   if (write_lacks_places) add_copies(extent, map_.wanted(), now);
-  const bool urgent = map_.waited_for(extent, Waiter::read);
+  const bool urgent = map_.agenda().waited_for(extent, Waiter::read);
   const bool in_grace =
       std::ranges::any_of(copies, [&](const Copy& copy) { return map_.view()[copy.donor()].in_grace(); });
   if ((in_grace || std::ranges::any_of(kept, &Copy::doubted)) && !urgent) {
@@ -193,14 +194,14 @@ void Repair::regrant(Extent extent, Instant now) {
 
 // Adds a copy to take the place of one on an avoided donor, if that donor would otherwise have work to do.
 void Repair::relieve(Extent extent, Instant now) {
-  if (!map_.any_avoided(map_.copies(extent))) return;
+  if (!map_.donors().any_avoided(map_.copies(extent))) return;
   const Copies kept = keepers(extent);
   if (kept.size() < kLeastCopies) return;
   bool refused = false;
   for (const Copy& copy : kept | std::views::reverse) {
     const DonorView& donor = map_.view()[copy.donor()];
     const bool to_be_filled = !copy.complete && donor.ailing();
-    if (!donor.avoided() || !(to_be_filled || map_.waited_for(extent, Waiter::write))) break;
+    if (!donor.avoided() || !(to_be_filled || map_.agenda().waited_for(extent, Waiter::write))) break;
     const Copies partners = all_but(kept, copy.id());
     if (grants_.add_spare_copy(extent, partners, ceiling_beside(partners), now) == Refusal::none) return;
     refused = true;
@@ -241,8 +242,9 @@ void Repair::add_copies(Extent extent, size_t count, Instant now) {
 
 // Of its next copy.
 wire::Need Repair::need_of(Extent extent) const {
-  if (map_.domains_of(within_reach(extent)) >= kLeastCopies) return wire::Need::further;
-  const bool awaited = map_.waited_for(extent, Waiter::write) || map_.waited_for(extent, Waiter::read);
+  if (map_.donors().domains_of(within_reach(extent)) >= kLeastCopies) return wire::Need::further;
+  const bool awaited =
+      map_.agenda().waited_for(extent, Waiter::write) || map_.agenda().waited_for(extent, Waiter::read);
   return awaited ? wire::Need::awaited : wire::Need::second;
 }
 
@@ -258,7 +260,7 @@ void Repair::do_without(Extent extent, const Copies& kept, Refusal refusal, Ceil
   }
   const bool is_third = kept.size() >= kLeastCopies;
   if (need_of(extent) == wire::Need::further) map_.make_do(extent, true);
-  if (!is_third || map_.waited_for(extent, Waiter::read)) shortage_ = refusal;
+  if (!is_third || map_.agenda().waited_for(extent, Waiter::read)) shortage_ = refusal;
   retry_later(extent, now);
 }
 
@@ -294,7 +296,7 @@ void Repair::start_move(Extent extent, std::vector<Move>& moves, Instant now) {
       grants_.add_moved_copy(extent, all_but(copies, leaving), taken, now) == Refusal::none) {
     unqueue(extent);  // Or its job would be counted twice.
     jobs_[extent] = {.counted = fleet_.repairs.begin() ? &fleet_.repairs : nullptr};
-    map_.set_leaving(extent, leaving);
+    map_.agenda().set_leaving(extent, leaving);
   }
 }
 
@@ -340,7 +342,7 @@ void Repair::start_sync(Extent extent, const Copy& target, Job& job, Instant now
 }
 
 wire::SyncRank Repair::rank_of(Extent extent) const {
-  if (map_.waited_for(extent, Waiter::read)) return wire::SyncRank::awaited;
+  if (map_.agenda().waited_for(extent, Waiter::read)) return wire::SyncRank::awaited;
   if (clearing_.holds_up_a_repair(extent)) return wire::SyncRank::repair;
   if (lacks_only_third(extent)) return wire::SyncRank::third;
   return map_.safe(extent) ? wire::SyncRank::move : wire::SyncRank::repair;
@@ -381,7 +383,8 @@ void Repair::on_reply(const wire::Header& header, wire::Reader reader, Instant n
   std::unique_ptr<Sync>& sync = found->second.sync;
   if (std::exchange(sync->unanswered, {}).count != 0)
     fleet_.repairs.end_asking(sync->donor(), Asking::prompt);
-  if (map_.find(extent, sync->request.copy) == nullptr || !map_.is_current(sync->donor(), header)) return;
+  if (map_.find(extent, sync->request.copy) == nullptr || !map_.donors().is_current(sync->donor(), header))
+    return;
 
   if (header.status == wire::Status::no_such_copy) {
     map_.remove(extent, sync->request.copy);
@@ -485,7 +488,7 @@ void Repair::finish(Extent extent) {
 }
 
 void Repair::end_job(Extent extent) {
-  map_.set_leaving(extent, 0);
+  map_.agenda().set_leaving(extent, 0);
   const auto job = jobs_.extract(extent);
   if (job && job.mapped().counted != nullptr) job.mapped().counted->end();
 }

@@ -86,7 +86,7 @@ class Repair {
   Inquest inquest_{map_, fleet_};
   Audits audits_{map_, fleet_, pages_};
   Unplaced unplaced_{map_, fleet_.wants};
-  Clearing clearing_{map_, grants_, fleet_.wants};
+  Clearing clearing_{map_, grants_, fleet_};
 
   std::map<Extent, Job> jobs_;
   ExtentRing queued_;                         // For a job.

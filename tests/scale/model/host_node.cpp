@@ -3,6 +3,8 @@
 #include <numeric>
 #include <stdexcept>
 
+#include "host/fleet/process_groups.h"
+
 namespace farfence::scale {
 namespace {
 
@@ -35,7 +37,7 @@ Instant Process::step(Instant now) {
   map().groups().note_misses(std::llround(misses_), now);
   Instant due = repair_.run(outgoing_, now);
   // The model's pages have no seals, so reading them back costs it nothing.
-  while (const auto wanted = map().take_read_back()) {
+  while (const auto wanted = map().agenda().take_read_back()) {
     if (map().find(wanted->first, wanted->second) == nullptr) continue;
     map().note_read(wanted->first, wanted->second, host::PageSet().set());
     map().note_change(wanted->first);

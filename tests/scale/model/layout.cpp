@@ -34,7 +34,7 @@ double busiest_donor(const std::vector<Process*>& processes, double donors) {
     const host::ExtentMap& map = process->map();
     total += process->misses_per_second;
     for (const Extent extent : map.open_extents())
-      misses[map.view()[map.first_to_read(extent).donor].address] +=
+      misses[map.view()[map.routes().first_to_read(extent).donor].address] +=
           process->misses_per_second / process->extents();
   }
   return std::ranges::max(std::views::values(misses)) / (total / donors);
@@ -63,7 +63,7 @@ Layout layout_of(World& world) {
   double count_with_three = 0;
   for (Process* process : processes) {
     if (process->map().wanted() == 3) {
-      triples += static_cast<double>(process->map().totals().by_donors.size());
+      triples += static_cast<double>(process->map().tally().totals().by_donors.size());
       ++count_with_three;
     }
     const std::set<Pair> pairs = pairs_of(process->map());

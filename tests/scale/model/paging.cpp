@@ -190,7 +190,7 @@ void Scan::send_write(Request& request, Instant now) {
   request.due = now + kBlockedPoll;
   on_answer(request, now);  // Those that have not answered may be targets no more.
   if (request.due == kNever) return;
-  process_.map().note_waiter(extent, host::ExtentMap::Waiter::write);
+  process_.map().note_waiter(extent, host::Waiter::write);
   if (process_.map().has_changed()) process_.wake();
 }
 
@@ -243,7 +243,7 @@ void Faults::hedge(Request& request, Instant now) {
   const host::ExtentMap& map = request.process->map();
   const Extent extent = extent_of(request.pages.first);
   const Copy copy = request.asked.empty()
-                        ? Copy{.ref = map.first_to_read(extent)}
+                        ? Copy{.ref = map.routes().first_to_read(extent)}
                         : host::copy_after(map.read_order(extent), request.asked[0].donor());
   suspect_silent(request, &host::Fleet::suspect);
   request.asked.clear();

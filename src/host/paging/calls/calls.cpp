@@ -390,7 +390,7 @@ Calls::Verdict Calls::try_fork(Call& call, Outgoing& outgoing, Instant now) {
     if (context_.channel.holds.forking) claim = lost_snapshot_ ? Claim::repair : Claim::latency;
     snapshot_.reset();
     if (room_.give_back_unused()) charge_.review();
-    if (const Result<> allowed = charge_.check_limits(context_.map.count_committed()); !allowed)
+    if (const Result<> allowed = charge_.check_limits(context_.map.tally().count_committed()); !allowed)
       return refuse(call, Refusal::limit, allowed.error());
     auto child = context_.surroundings.expect_child();
     if (!child) return refuse(call, Refusal::host, child.error());
@@ -404,7 +404,7 @@ Calls::Verdict Calls::try_fork(Call& call, Outgoing& outgoing, Instant now) {
   call.value = snapshot_->ticket();
   Verdict verdict = snapshot_->step(outgoing, budget_, now);
   if (verdict == Refusal::none) {
-    if (const Result<> allowed = charge_.check_limits(context_.map.count_committed()); !allowed)
+    if (const Result<> allowed = charge_.check_limits(context_.map.tally().count_committed()); !allowed)
       verdict = refuse(call, Refusal::limit, allowed.error());
   }
   if (verdict == Refusal::host) call.cause = Charge::kNoRoomForState;

@@ -18,7 +18,7 @@ std::string Calls::reason_for(const Call& call, Refusal refusal) const {
   cause += advice_for(call, refusal);
   if (call.kind != Kind::commit && call.kind != Kind::no_addresses) {
     return fmt::format("cannot fork with {} of far memory: {}",
-                       format_size(context_.map.count_committed() * kExtentBytes), cause);
+                       format_size(context_.map.tally().count_committed() * kExtentBytes), cause);
   }
   const uint64_t bytes =
       call.kind == Kind::commit ? call.pages.count * kPageBytes : context_.channel.mailbox.bytes;
@@ -29,7 +29,7 @@ std::string Calls::advice_for(const Call& call, Refusal refusal) const {
   if (context_.run.commit != channel::Commit::map) return {};
   if (call.kind == Kind::no_addresses) return "; a longer mapping needs `farfence run --commit touch`";
   const uint64_t written = context_.table.written_pages() * kPageBytes;
-  const uint64_t held = context_.map.count_committed() * kExtentBytes;
+  const uint64_t held = context_.map.tally().count_committed() * kExtentBytes;
   if ((refusal != Refusal::capacity && refusal != Refusal::limit) || written > held / 2) return {};
   if (held < 16 * kExtentBytes) return "; if it will write little of that, try `farfence run --commit touch`";
   return fmt::format("; it has written only {} of the {} that it holds, so try `farfence run --commit touch`",

@@ -14,7 +14,7 @@ RepairWait::RepairWait(Replicas& replicas, Fleet& fleet, const Repair& repair, C
       fleet_(fleet),
       repair_(repair),
       hopeful_at_(now),
-      claim_(fleet.room, map_.run_room(), claim, 0, map_.wanted()) {}
+      claim_(fleet.room, map_.tally().run_room(), claim, 0, map_.wanted()) {}
 
 std::optional<Refusal> RepairWait::step(Instant now) {
   const std::optional<Refusal> verdict = await_copies_and_room(now);
@@ -34,7 +34,7 @@ bool RepairWait::has_enough(const ExtentMap& map, Extent extent) const {
 
 bool RepairWait::do_without_thirds(Instant now) {
   if (!needs_thirds_ || room_) return false;
-  claim_.resize(map_.count_committed());
+  claim_.resize(map_.tally().count_committed());
   needs_thirds_ = !is_child_ && !claim_.is_covered();
   claim_.resize(0);
   if (!needs_thirds_) renew_hope(now);
@@ -77,7 +77,7 @@ bool RepairWait::on_refused_clones(Instant now) {
 
 void RepairWait::make_room(CloneRoom::Margin margin, Instant now) {
   has_made_room_ = true;
-  claim_.resize(map_.count_committed());
+  claim_.resize(map_.tally().count_committed());
   room_.emplace(map_, grants_, fleet_, claim_, standstill_, margin, now);
 }
 
@@ -97,7 +97,7 @@ bool RepairWait::hasten_repair() {
   if (unsafe_.empty()) std::ranges::remove_copy_if(map_.open_extents(), std::back_inserter(unsafe_), safe);
   were_complete_.clear();
   for (const Extent extent : hastened()) {
-    map_.note_waiter(extent, ExtentMap::Waiter::read);
+    map_.note_waiter(extent, Waiter::read);
     for (const Copy& copy : map_.copies(extent)) {
       if (copy.complete) were_complete_.push_back(copy.id());
     }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "host/fleet/process_groups.h"
+
 namespace farfence::host {
 
 using channel::Refusal;
@@ -54,7 +56,7 @@ Snapshot::Snapshot(Context& context, Loader& loader, const Outbox& outbox, Evict
   child_.replicas->record.key = context.replicas.record.key;
   child_.replicas->record.ticket = context.replicas.record.ticket;
   child_.replicas->record.extra_copies = context.replicas.record.extra_copies;
-  child_.replicas->map.draw_on(context.run.room);
+  child_.replicas->map.tally().draw_on(context.run.room);
   repair_wait.avoid_crowded_donors(now);
 }
 
@@ -70,7 +72,7 @@ std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Budget& budget, Instan
   child_.replicas->map.refresh();
   if (stage_ == ForkStage::repairing) {
     if (const auto verdict = repair_wait_.step(now); verdict != Refusal::none) return verdict;
-    claim_.resize(context_.map.count_committed());  // First writes have gone on until now.
+    claim_.resize(context_.map.tally().count_committed());  // First writes have gone on until now.
     stage_ = ForkStage::copying;
     next_ = 0;
   }
@@ -91,7 +93,7 @@ std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Budget& budget, Instan
     stage_ = ForkStage::freezing;
   }
   if (!context_.surroundings.has_one_visitor() || context_.table.in_calls() != 0) return std::nullopt;
-  if (!repair_wait_.has_enough(child_.replicas->map.totals())) return on_clones_missing(now);
+  if (!repair_wait_.has_enough(child_.replicas->map.tally().totals())) return on_clones_missing(now);
   stage_ = ForkStage::frozen;
   frozen_at_ = now;
   return Refusal::none;
@@ -100,7 +102,7 @@ std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Budget& budget, Instan
 ExtentTotals Snapshot::clone_totals() {
   if (stage_ != ForkStage::frozen) return {};
   child_.replicas->map.refresh();
-  return child_.replicas->map.totals();
+  return child_.replicas->map.tally().totals();
 }
 
 bool Snapshot::clones_are_safe() {
@@ -143,18 +145,18 @@ std::optional<Refusal> Snapshot::clone(Outgoing& outgoing, Budget& budget, Insta
   Grants& grants = child_.replicas->grants;
   const bool all_asked_for = clones.open_extents().size() == context_.map.open_extents().size();
   if (!all_asked_for && !ask_for_clones(budget)) return start_again(now);
-  const size_t count = context_.map.count_committed();
+  const size_t count = context_.map.tally().count_committed();
   grants.send(outgoing, now);
   if (budget.ran_out()) return std::nullopt;
   if (!grants.idle()) return await_clones(now);
-  if (count != 0 && clones.totals().committed == 0 && !claim_.leaves_room_for_repair())
+  if (count != 0 && clones.tally().totals().committed == 0 && !claim_.leaves_room_for_repair())
     return on_clones_missing(now);
   for (const Extent extent : walk_on(budget, 1)) {
     if (!repair_wait_.has_enough(context_.map, extent)) return start_again(now);
     if (!repair_wait_.has_enough(clones, extent)) return on_clones_missing(now);
     clones.commit(extent);
   }
-  claim_.resize(count - clones.count_committed());  // The others count as the run's own now.
+  claim_.resize(count - clones.tally().count_committed());  // The others count as the run's own now.
   return budget.ran_out() ? std::nullopt : std::optional(Refusal::none);
 }
 

@@ -356,7 +356,7 @@ void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
     const bool dirty = context_.table.state(*page) == PageState::dirty;
     const bool no_replicas = dirty && context_.map.write_targets(extent_of(*page)).empty();
     if (no_replicas || (dirty && (clean_only || !outbox_.has_room()))) {
-      if (no_replicas) context_.map.note_waiter(extent_of(*page), ExtentMap::Waiter::write);
+      if (no_replicas) context_.map.note_waiter(extent_of(*page), Waiter::write);
       set_aside(*page, true, unwritable_);
       awaiting_outbox_ |= !no_replicas && !outbox_.short_of_replicas();
       retry_unwritable_at_ = std::min(retry_unwritable_at_, now + wait_for_unwritable());
@@ -532,7 +532,7 @@ void Eviction::retry_unwritable(Instant now) {
     if (context_.table.state(page) != PageState::stuck_dirty ||
         !context_.map.write_targets(extent_of(page)).empty())
       return false;
-    context_.map.note_waiter(extent_of(page), ExtentMap::Waiter::write);
+    context_.map.note_waiter(extent_of(page), Waiter::write);
     stranded.push_back(page);
     return true;
   });

@@ -119,11 +119,11 @@ Copies Outbox::settle(uint32_t index) {
   const Extent extent = extent_of(slot.page);
   const Copies targets = context_.map.write_targets(extent);
   if (targets.empty()) {
-    context_.map.note_waiter(extent, ExtentMap::Waiter::write);
+    context_.map.note_waiter(extent, Waiter::write);
     set_stage(index, Slot::Stage::blocked);
     return {};
   }
-  if (context_.map.any_avoided(targets)) context_.map.note_waiter(extent, ExtentMap::Waiter::write);
+  if (context_.map.donors().any_avoided(targets)) context_.map.note_waiter(extent, Waiter::write);
   Copies missing = unacknowledged(slot, targets);
   if (missing.empty()) {
     // Otherwise a read could be sent to a donor for a version that it was never given.
@@ -233,7 +233,8 @@ void Outbox::on_reply(const Lane& lane, wire::Reader reader, Instant now) {
     if (slot.stage < Slot::Stage::queued || slot.version == 0 || slot.version != item.version) continue;
     const Extent extent = extent_of(slot.page);
     const Copy* copy = context_.map.find(extent, item.copy);
-    if (copy == nullptr || copy->donor() != header.id || !context_.map.is_current(copy->donor(), header))
+    if (copy == nullptr || copy->donor() != header.id ||
+        !context_.map.donors().is_current(copy->donor(), header))
       continue;
 
     if (item.status == wire::Status::no_such_copy) {

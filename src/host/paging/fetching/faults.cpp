@@ -204,7 +204,7 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
       (context_.in_use(page) || context_.table.state(page) != PageState::absent))
     return serve_without_room(fault, now);
   if ((fault.write || fault.protection) && context_.committed(page) && writes_must_wait() &&
-      context_.map.has_homeless_extent() && serve_without_room(fault, now))
+      context_.map.tally().has_homeless_extent() && serve_without_room(fault, now))
     return true;
   switch (const PageState state = context_.table.state(page)) {
     case PageState::absent:

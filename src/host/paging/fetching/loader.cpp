@@ -41,7 +41,7 @@ bool Loader::demand(const Fault& fault, const Terms& terms, Errands& errands, In
     event.kind = PageEvent::Kind::touched;
     if (!terms.clean_zeros) expect_write(page);
     claim_page(page, 0, zeros(), errands.zeros);
-  } else if (const CopyRef copy = context_.map.first_to_read(extent_of(page));
+  } else if (const CopyRef copy = context_.map.routes().first_to_read(extent_of(page));
              copy.id != 0 && context_.address_of(copy.donor) != Address{}) {
     const bool service = context_.run.latency_class;
     // A service need not declare itself. But a scan's own few misses must not slow the link for it.
@@ -283,7 +283,7 @@ bool Loader::on_refusal(const wire::Header& header, const wire::PageItem& item, 
   const Extent extent = extent_of(item.tag);
   const Copy* copy = context_.map.find(extent, item.copy);
   if (copy == nullptr || !copy->granted) return false;
-  if (context_.map.is_current(copy->donor(), header)) {
+  if (context_.map.donors().is_current(copy->donor(), header)) {
     if (item.status == wire::Status::no_such_copy) {
       context_.map.remove(extent, item.copy);
     } else if (copy->complete) {
@@ -302,7 +302,7 @@ bool Loader::on_refusal(const wire::Header& header, const wire::PageItem& item, 
     const DonorView& donor = context_.map.view()[other.donor()];
     return other.id() != item.copy && other.complete && donor.up() && !donor.ailing();
   });
-  if (!has_source && now > load->wanted_at) context_.map.note_waiter(extent, ExtentMap::Waiter::read);
+  if (!has_source && now > load->wanted_at) context_.map.note_waiter(extent, Waiter::read);
   return false;
 }
 
@@ -314,7 +314,7 @@ void Loader::on_forgery(const wire::PageItem& item) {
   const Extent extent = extent_of(item.tag);
   if (context_.map.find(extent, item.copy) == nullptr) return;
   context_.map.note_unread(extent, item.copy, PageSet().set(item.tag % kExtentPages));
-  context_.map.ask_for_read_back(extent, item.copy);
+  context_.map.agenda().ask_for_read_back(extent, item.copy);
 }
 
 // Runs take turns. So no thread waits behind another's whole window, and workers that work side by side are

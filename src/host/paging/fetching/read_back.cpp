@@ -68,7 +68,7 @@ Instant ReadBack::patrol(Instant now) {
   for (const Copy& copy : map.copies(extent)) {
     if (!map.written(extent) || !copy.complete || !map.view()[copy.donor()].up()) continue;
     map.note_unread(extent, copy.id());
-    map.ask_for_read_back(extent, copy.id());
+    map.agenda().ask_for_read_back(extent, copy.id());
   }
   return now + gap;
 }
@@ -82,7 +82,7 @@ void ReadBack::start_jobs(Instant now) {
     map.note_change(rested.first);  // Repair asks again, if it still has to.
   }
   while (jobs_.size() < kJobsAtOnce) {
-    const auto wanted = map.take_read_back();
+    const auto wanted = map.agenda().take_read_back();
     if (!wanted) break;
     const Copy* copy = map.find(wanted->first, wanted->second);
     if (copy != nullptr && !resting_.contains(*wanted)) jobs_.try_emplace(*wanted, Job{.copy = copy->ref});
@@ -185,7 +185,7 @@ void ReadBack::on_reply(const Lane& lane, Instant now) {
   const Extent extent = found->first.first;
   Job& job = found->second;
   if (context_.map.find(extent, job.copy.id) == nullptr || lane.header.status != wire::Status::ok ||
-      !context_.map.is_current(job.asked().donor, lane.header)) {
+      !context_.map.donors().is_current(job.asked().donor, lane.header)) {
     return;
   }
   job.unanswered = {};

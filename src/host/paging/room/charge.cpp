@@ -8,9 +8,9 @@ namespace farfence::host {
 using channel::Refusal;
 
 void Charge::review() {
-  const uint64_t extents = context_.map.count_committed() + expected_;
+  const uint64_t extents = context_.map.tally().count_committed() + expected_;
   add(static_cast<int64_t>(extents - std::exchange(charged_, extents)));
-  context_.channel.statistics.committed_pages = context_.map.count_committed() * kExtentPages;
+  context_.channel.statistics.committed_pages = context_.map.tally().count_committed() * kExtentPages;
 }
 
 void Charge::add(int64_t extents) { context_.run.count_committed(extents); }
@@ -23,7 +23,7 @@ Result<> Charge::check_limits(uint64_t for_child) const {
   if (expected_ + for_child == 0) return {};
   if (run.committed_extents + for_child > run.run_limit_extents)
     return past("the run's --commit-limit", run.run_limit_extents);
-  if (context_.map.count_committed() + expected_ > run.process_limit_extents)
+  if (context_.map.tally().count_committed() + expected_ > run.process_limit_extents)
     return past("the host's process-commit-limit", run.process_limit_extents);
   // Reserved room was judged when it was granted.
   if (run.would_pass_users_limit(for_child) &&

@@ -42,7 +42,7 @@ bool WriteRoom::await_home(const Fault& fault, Instant now) {
     const ExtentMap& map = context_.map;
     home_.since = now;
     home_.hopeless = std::ranges::any_of(map.open_extents(), [&](Extent extent) {
-      return map.waited_for(extent, ExtentMap::Waiter::write) && map.copies(extent).empty();
+      return map.agenda().waited_for(extent, Waiter::write) && map.copies(extent).empty();
     });
   }
   return now < look_at(fault, now).since + kLeastWait || !home_.hopeless;
