@@ -304,7 +304,8 @@ Status Donor::serve_read(Exchange& exchange) {
   const CallerId& caller = exchange.request.caller;
   exchange.pace = exchange.rest.take<wire::Pace>();
   const bool is_pull = read->ticket != 0;
-  if (is_pull && exchange.request.lacks_admission) return Status::not_admitted;
+  // A host pulls its own pages when it needs a reply that is authenticated in full.
+  if (is_pull && exchange.request.lacks_admission && read->owner != caller) return Status::not_admitted;
   if (is_pull) exchange.generation = store_.generation(read->owner);
   if (!is_pull && !store_.joined(caller, exchange.header.stamp)) return Status::not_joined;
 

@@ -19,11 +19,14 @@ TEST_F(DonorTest, ACallerThatIsNotAdmittedCanBeOnlyAHost) {
   EXPECT_EQ(read(0, 1, 0).version, 1);
   const wire::Absentee host{.id = caller};
   const wire::Heartbeat beat{.listens_at = address_of(9), .role = wire::Role::donor};
+  const auto pull_from = [&](const CallerId& owner) {
+    return ask(0, Kind::read, 1, wire::Read{.owner = owner, .ticket = kTicket}, PageItem{.copy = 1});
+  };
   for (const Message& answer :
        {ask(0, Kind::heartbeat, 0, beat), ask(0, Kind::survey, 1, host, kTicket),
-        ask(0, Kind::offer, 0, host, wire::Offer{.ticket = kTicket, .wants_rescue = 1}),
-        ask(0, Kind::read, 1, wire::Read{.owner = caller, .ticket = kTicket}, PageItem{.copy = 1})})
+        ask(0, Kind::offer, 0, host, wire::Offer{.ticket = kTicket, .wants_rescue = 1}), pull_from({0xee})})
     EXPECT_EQ(header_of(answer).status, Status::not_admitted);
+  EXPECT_EQ(header_of(pull_from(caller)).status, Status::ok);
   EXPECT_TRUE(nodes[0]->donor.report().donors.empty());
 }
 
