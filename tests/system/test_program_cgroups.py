@@ -50,8 +50,8 @@ def resident_mib(cluster):
     return sum(partition["resident_bytes"] for partition in cluster.partitions()) / MiB
 
 
-def test_it_uses_most_of_its_limit_and_yields_to_its_local_memory(cluster, cgroup):
-    program = start(cluster, cgroup)
+def test_it_uses_most_of_a_stated_limit_and_yields_to_its_local_memory(cluster, cgroup):
+    program = start(cluster, cgroup, limit="100M")
     sweep(program)
     wait_until(lambda: sweep(program) or resident_mib(cluster) > 50)
     sweep(program, local_mib=50)

@@ -44,8 +44,10 @@ std::jthread keep_ticking(const char* name, Bell& bell, int fd, std::function<In
 
 std::vector<MemoryCgroups::Tenant> tenants_of(const Processes& processes) {
   std::vector<MemoryCgroups::Tenant> tenants;
-  for (const auto& process : processes.list())
-    tenants.push_back({process->pid(), cache_of(process->origin().run)});
+  for (const auto& process : processes.list()) {
+    const std::shared_ptr<Run>& run = process->origin().run;
+    tenants.push_back({process->pid(), cache_of(run), run->terms.committed_extents * kExtentPages});
+  }
   return tenants;
 }
 

@@ -139,7 +139,7 @@ def test_a_service_keeps_its_pages_from_a_job_that_would_gain_little(make_cgroup
 @pytest.mark.known_bug("stopped-run-starves-the-next", shows="it got only", depends_on_timing=True)
 def test_a_service_gets_its_share_beside_a_stopped_job_with_no_memory_to_spare(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="512M"), make_cgroup(128)
-    job = Actor(rig, "job", "fill 160", "thread; repeat; read-any", cgroup=cgroup)
+    job = Actor(rig, "job", "fill 160", "thread; repeat; read-any", cgroup=cgroup, limit="128M")
     wait_until(lambda: job.mib() > 80)  # The cgroup has room for about 90.
     job.stop()
     service = Service(rig, "service", "fill 32", "thread; repeat; read-any", cgroup=cgroup)

@@ -21,6 +21,17 @@ uint64_t in_hand(const Holding& holding) {
   return std::max({holding.held, holding.allowance, due_to(holding)});
 }
 
+// Far pages leave at the link's pace, and a tool that starts beside them fills its memory at the processor's.
+// A run that fits its part is no worse a neighbour than it would be unpaged, and gives up nothing. A larger
+// one gives up as much as it is too large, and at most half of what it has not asked for.
+uint64_t slack_from(uint64_t part, const Holding& holding, uint64_t committed, uint64_t margin) {
+  constexpr uint64_t kEnoughForATool = frames_in(256 << 20);
+  if (holding.limit != kUnlimited) return 0;
+  const uint64_t asked = std::max(due_to(holding) + holding.pins, holding.processes * kWorkingMinimum);
+  return std::min({minus_or_zero(committed, part), minus_or_zero(part, asked) / 2,
+                   minus_or_zero(kEnoughForATool, margin)});
+}
+
 // A reservation that was granted elsewhere, or when there was more room, may not fit. What was kept before
 // goes first: configured reservations, and then the others from the oldest. Among the rest, and after a
 // restart, the one that is fuller goes first.
@@ -103,7 +114,9 @@ CgroupPlan plan_cgroup(CgroupLook look) {
     unclaimed += minus_or_zero(holding.reserved, std::max(holding.allowance, own_pages(holding)));
   }
   const std::vector<uint64_t> parts = divide_room(for_quotas, holdings);
-  for (size_t i = 0; i < parts.size(); ++i) plan.rooms[i].now = parts[i];
+  look.committed.resize(parts.size());
+  for (size_t i = 0; i < parts.size(); ++i)
+    plan.rooms[i].now = parts[i] - slack_from(parts[i], holdings[i], look.committed[i], look.limit - usable);
   plan.left = {.all = minus_or_zero(brim, promised),
                .unreserved = minus_or_zero(usable + 2 * quarter, promised + unclaimed)};
   plan.awaited = minus_or_zero(unclaimed, plan.left.all);

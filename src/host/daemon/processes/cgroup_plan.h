@@ -2,6 +2,7 @@
 //
 // Quotas and outboxes stay a margin below the limit. Pages that have no frame may take half of that margin,
 // since the only other way is to wait or be killed. Reservations and outboxes may take three quarters.
+// In a small cgroup, a run that does not fit anyway leaves more free, unless it has stated a limit.
 #pragma once
 
 #include <span>
@@ -19,6 +20,7 @@ struct CgroupLook {
   std::vector<CacheRun::Holding> holdings;
   // For each: as in the last plan, 0 for a newcomer, or kUnlimited after a restart.
   std::vector<uint64_t> kept_before;
+  std::vector<uint64_t> committed;  // For each, if it is known: its run's far memory.
 };
 
 struct CgroupPlan {

@@ -258,6 +258,7 @@ void MemoryCgroups::survey(const std::vector<Tenant>& tenants) {
   restoring_ = false;
   next_look_ = {};
   limits_.clear();
+  committed_.clear();
   std::erase_if(memberships_, [](const auto& entry) { return kill(entry.first, 0) != 0 && errno == ESRCH; });
   struct Whereabouts {
     size_t processes = 0;
@@ -267,6 +268,7 @@ void MemoryCgroups::survey(const std::vector<Tenant>& tenants) {
   std::set<int> attaching = std::exchange(arrivals_, {});
   for (const Tenant& tenant : tenants) {
     attaching.erase(tenant.pid);
+    committed_[tenant.run] = tenant.committed;
     const std::vector<MemoryBound>& bounds = limits_of(tenant.pid);
     if (memberships_[tenant.pid].empty()) continue;
     Whereabouts& found = runs[tenant.run];
@@ -289,12 +291,13 @@ void MemoryCgroups::survey(const std::vector<Tenant>& tenants) {
   std::erase_if(groups_, [](const auto& entry) { return entry.second.rooms.empty(); });
 }
 
-CgroupLook MemoryCgroups::read_look(const Group& group) {
+CgroupLook MemoryCgroups::read_look(const Group& group) const {
   CgroupLook look;
   for (const auto& [occupant, room] : group.rooms) {
     const auto run = occupant.run.lock();
     look.holdings.push_back(run ? run->holding_of(occupant.part) : CacheRun::Holding());
     look.kept_before.push_back(group.kept.contains(occupant.run) ? group.kept.at(occupant.run) : 0);
+    look.committed.push_back(committed_.contains(occupant.run) ? committed_.at(occupant.run) : 0);
   }
   if (is_hidden(group.bound)) return look;
   look.used = group.bound.unreclaimable_bytes() / kPageBytes;

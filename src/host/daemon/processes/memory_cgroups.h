@@ -23,6 +23,7 @@ class MemoryCgroups {
   struct Tenant {
     int pid = 0;
     std::shared_ptr<CacheRun> run;
+    uint64_t committed = 0;  // The pages of its run's far memory. Only `tick` needs it.
   };
 
   // `wake` asks for an early tick.
@@ -78,7 +79,7 @@ class MemoryCgroups {
   Group& group_of(const MemoryBound& bound);
   void survey(const std::vector<Tenant>& tenants);
   bool has_any_growing_moved();
-  static CgroupLook read_look(const Group& group);
+  [[nodiscard]] CgroupLook read_look(const Group& group) const;
   void look_at(Group& group, Instant now) const;
   void confine_runs(Instant now);
 
@@ -90,6 +91,7 @@ class MemoryCgroups {
   std::map<int, std::string> memberships_;                  // By pid, as last read.
   std::map<std::string, std::vector<MemoryBound>> limits_;  // By membership, since the last survey.
   std::map<std::filesystem::path, Group> groups_;
+  std::map<std::weak_ptr<CacheRun>, uint64_t, std::owner_less<>> committed_;  // At the last survey.
   Rooms confined_;
   std::set<int> arrivals_;  // Taken in since the last survey.
   Instant next_survey_;
