@@ -1,12 +1,25 @@
-# An unchanged page in a pipe misses a later write (open)
+# An unchanged page in a pipe missed a later write (open for the library alone, and read-only pages)
 
 **Found by** a model, which tried a limit that the manual stated.
 
-**How it shows.** A program gives `vmsplice` a page that it has only read since it was fetched. The page leaves the cache. The program then changes it, and the pipe's reader gets the old contents, where Linux gives the new.
-The program itself still reads its latest write. Only one that counts on changing a buffer after sending it can tell.
+**How it showed.** A program gave `vmsplice` a page that it had only read since it was fetched. The page left the cache. The program then changed it, and the pipe's reader got the old contents, where Linux gives the new.
+The program itself still read its latest write. Only one that counts on changing a buffer after sending it can tell.
 
-**Cause.** Only changed pages are [tested for a holder](../held-pages.md#testing-always) before they leave. An unchanged one is dropped, and the pipe keeps the old frame. By reading, `MSG_ZEROCOPY` is the same.
+**Cause.** Only changed pages are [tested for a holder](../held-pages.md#testing-always) before they leave. An unchanged one is dropped, and the pipe keeps the old frame.
 
-**Not tried.** Testing unchanged pages too would put an `mbind` into every eviction, and give programs that only read [the stalls](low-priority-job-stalls-a-reserved-service.md) that it gives writers.
+**Fix.** In a run, `vmsplice` is diverted or trapped. It first makes dirty as many pages as the pipe has slots, and keeps them until the call ends. From then on the ordinary test finds the pipe.
+So a page that is sent is written back once more, and nothing else pays. Under `--commit touch` that counts as a write.
 
-**Test.** `test_an_unchanged_page_in_a_pipe_takes_a_later_write_with_it` in `tests/programs/behaviour/test_held_pages.py`, which is expected to fail. It did in 11 runs of 20, since the cache may keep the page.
+| Instead | Why not |
+|---|---|
+| Test every unchanged page | It puts an `mbind` into every eviction, and gives programs that only read [the stalls](low-priority-job-stalls-a-reserved-service.md) that it gives writers |
+| Test them all, in a process that has ever called `vmsplice` | It needs the same diversion. A page that is moved for the test comes back without its protection, and a daemon of 0.6.1 that took the order over would go on calling it clean |
+| The same for `MSG_ZEROCOPY` | Linux may copy such a send at any moment, so the earlier contents are a right answer there. Every send of every program would pass through the filter |
+
+**What is left.**
+
+- The library alone diverts no call and has no handler. Its filter could only refuse `vmsplice`, for all memory and for every program that it starts.
+- A page that is read-only when it is sent cannot be made dirty. It can miss a write that follows an `mprotect`.
+- A run that began under 0.6.1 keeps its filter, which lets an inline call pass.
+
+**Test.** `test_an_unchanged_page_in_a_pipe_takes_a_later_write_with_it` in `tests/programs/behaviour/test_held_pages.py`. 0.6.1 fails each case, and the read-only one is still expected to fail.

@@ -138,7 +138,8 @@ void restrict_unguarded_code(SeccompProgram& filter, Test from, Test and_from = 
 }
 
 void guard_process_calls(SeccompProgram& filter) {
-  for (const int number : {SYS_fork, SYS_execve, SYS_execveat, SYS_io_uring_setup, SYS_pidfd_getfd})
+  for (const int number :
+       {SYS_fork, SYS_execve, SYS_execveat, SYS_io_uring_setup, SYS_pidfd_getfd, SYS_vmsplice})
     filter.add(number, kTrap, {unmarked()});
   filter.add(SYS_clone, kTrap, {equals(lower_half(0), 0, CLONE_VM), unmarked()});
   // A tracer would see the trap, so only calls from below the libraries, where executables lie, are trapped.

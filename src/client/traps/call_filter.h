@@ -15,8 +15,8 @@
 // pages be discarded unseen.
 //
 // The filter outlives upgrades too, so it is a format. Every later library must serve its traps, and keep the
-// window, the mark, the tag, the probes and these addresses. New rules go in a further filter, with a new
-// probe.
+// window, the mark, the tag, the probes and these addresses. A new rule goes in a further filter, with a new
+// probe, unless far memory is safe without it and an earlier library may just make the call that it traps.
 #pragma once
 
 #include <span>
@@ -36,7 +36,7 @@ inline constexpr size_t kMostSitesInFilter = 200;
 // The calls that name no far address, and so are caught only in guarded code.
 inline constexpr auto kProcessCalls = std::to_array<uint32_t>(
     {SYS_fork, SYS_execve, SYS_execveat, SYS_io_uring_setup, SYS_pidfd_getfd, SYS_clone, SYS_ptrace,
-     SYS_unshare, SYS_close_range, SYS_mlockall, SYS_prctl, SYS_rt_sigaction});
+     SYS_unshare, SYS_close_range, SYS_mlockall, SYS_prctl, SYS_rt_sigaction, SYS_vmsplice});
 
 // For a process of a run. Does nothing if it has that filter.
 MaybeFailure filter_run();

@@ -68,8 +68,8 @@ bool put_off_tracing(uintptr_t caller) {
 // So it waits, as for any system call, unless the call may block without end or pass the mask to a new
 // program.
 uint64_t mask_while_serving(int number, ucontext_t& context, uint64_t discarded) {
-  const bool lets_handlers_in =
-      !is_on_signal_stack(context) || number == SYS_futex || number == SYS_execve || number == SYS_execveat;
+  const bool lets_handlers_in = !is_on_signal_stack(context) || number == SYS_futex ||
+                                number == SYS_vmsplice || number == SYS_execve || number == SYS_execveat;
   return lets_handlers_in ? mask_of(context) : mask_of(context) | ~(unhandled_requests_to_end() | discarded);
 }
 

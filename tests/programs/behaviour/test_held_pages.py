@@ -156,34 +156,43 @@ def test_in_a_thousand_places_just_as_it_leaves(cluster):
     assert (result.returncode, result.stderr) == (0, "")
 
 
-# Puts a page that it has only read into a pipe, writes other memory, changes the page, and prints what the pipe has.
+# Puts pages that it has only read into a pipe, writes other memory, changes them, and prints what the pipe has.
 LATE_WRITER = """
 import ctypes, mmap, os, random
 libc = ctypes.CDLL(None)
-block, other = (mmap.mmap(-1, size, mmap.MAP_PRIVATE) for size in (4 << 20, 16 << 20))
-start = ctypes.addressof(ctypes.c_char.from_buffer(block))
-def push_out():
-    for _round in range(20):
-        for offset in random.Random(_round).sample(range(0, len(other), 4096), 2048):
-            other[offset] = 1
-        mapped = ctypes.c_ubyte()
-        assert libc.mincore(ctypes.c_void_p(start), 4096, ctypes.byref(mapped)) == 0
-        if not mapped.value & 1:
-            return
-block[:3] = b"old"
-push_out()
-assert block[:3] == b"old"
+lead, size = 4 << 20, 1 << 16
+block, other = (mmap.mmap(-1, size, mmap.MAP_PRIVATE) for size in (8 << 20, 16 << 20))
+start = ctypes.addressof(ctypes.c_char.from_buffer(block)) + lead
+def protect(protection):
+    assert libc.mprotect(ctypes.c_void_p(start), size, protection) == 0
+def inline(*arguments):
+    code = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE, mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC)
+    code.write(bytes.fromhex("4989ca b816010000 0f05 c3"))  # mov %rcx, %r10; mov $278, %eax; syscall; ret
+    return ctypes.CFUNCTYPE(ctypes.c_long)(ctypes.addressof(ctypes.c_char.from_buffer(code)))(*arguments)
+def read_only(*arguments):
+    protect(mmap.PROT_READ)
+    return libc.vmsplice(*arguments)
+block[:] = b"o" * len(block)
+protect(mmap.PROT_READ)  # That writes them back.
+protect(mmap.PROT_READ | mmap.PROT_WRITE)
+assert block[lead:lead + size] == b"o" * size
 reader, writer = os.pipe()
-assert libc.vmsplice(writer, (ctypes.c_size_t * 2)(start, 4096), 1, 0) == 4096
-push_out()
-block[:3] = b"new"
-print(os.read(reader, 3).decode())
+assert {splice}(writer, (ctypes.c_size_t * 4)(start, 4096, start + 4096, 1 << 20), 2, 0) == size
+for _round in range(3):
+    for offset in random.Random(_round).sample(range(0, len(other), 4096), 2048) * 2:
+        other[offset] = 1
+protect(mmap.PROT_READ | mmap.PROT_WRITE)
+block[lead:lead + size] = b"n" * size
+print("new" if os.read(reader, size) == b"n" * size else "old")
 """
 
 
-@pytest.mark.known_bug("spliced-page-misses-a-write", shows="the pipe has the old contents", depends_on_timing=True)
-def test_an_unchanged_page_in_a_pipe_takes_a_later_write_with_it(cluster):
-    argv = [sys.executable, "-c", LATE_WRITER]
+@pytest.mark.parametrize("splice", [
+    "libc.vmsplice", "(lambda *arguments: libc.syscall(278, *arguments))", "inline",
+    pytest.param("read_only", marks=pytest.mark.known_bug("spliced-page-misses-a-write", shows="has the old contents"))
+], ids=["through libc", "by its number", "inline", "read-only"])
+def test_an_unchanged_page_in_a_pipe_takes_a_later_write_with_it(cluster, splice):
+    argv = [sys.executable, "-c", LATE_WRITER.format(splice=splice)]
     assert execute(argv).stdout == "new\n"
     sent = cluster.run(argv, limit="4M", attach="at-once").stdout.strip()
     assert sent == "new", f"the pipe has the {sent} contents"
