@@ -22,7 +22,7 @@ AS_A_USER = ["setpriv", "--reuid=4101", "--regid=4101", "--clear-groups", "--inh
              "--ambient-caps=+dac_override", "--no-new-privs"]
 FAKING = BUILD / "tests/programs/faking"
 OPEN, IOCTL, SOCKET, KCMP, PIDFD_GET_INFO = 2, 16, 41, 312, 0xC040FF0B
-MBIND = 237
+MBIND, LANDLOCK_CREATE_RULESET = 237, 444
 FAIL, KILL = 0x50000 | errno.EXDEV, 0x80000000
 FOR_ONE_THREAD, FOR_ALL_THREADS = "libc.prctl(22, 2, rules, 0, 0)", "libc.syscall(317, 1, 1, rules)"
 LANDLOCK = "assert libc.syscall(446, libc.syscall(444, (1).to_bytes(8, 'little'), 8, 0), 0) == 0"
@@ -67,6 +67,15 @@ def result_on_evictor(program, number, first, second):
 def test_it_can_open_no_file_once_the_program_has_landlock_rules(cluster, machine, alone):
     program = start(cluster, machine + AS_A_USER + ([] if alone else cluster.prefix()), LANDLOCK)
     assert result_on_evictor(program, OPEN, "$path", os.O_RDONLY) == -errno.EACCES
+
+
+def test_the_programs_landlock_rules_are_refused_if_it_can_take_none(cluster):
+    """The filter tells its rules from the program's by their size."""
+    machine = [FAKING, LANDLOCK_CREATE_RULESET, 24, errno.ENOMEM]
+    script = f"import ctypes; libc = ctypes.CDLL(None); {LANDLOCK}"
+    result = execute([*machine, *AS_A_USER, *cluster.prefix(), sys.executable, "-c", script], check=False)
+    assert "AssertionError" in result.stderr, "the program believes that it is shut in"
+    assert "refusing Landlock rules, since farfence's thread could take none" in result.stderr
 
 
 @pytest.mark.parametrize("steps", [

@@ -9,6 +9,7 @@ namespace farfence::client {
 namespace {
 
 constinit bool confined = false;
+constinit bool can_open_nothing = false;
 
 constinit std::array<sock_filter, BPF_MAXINSNS> offered_code{};
 constinit uint16_t offered_length = 0;
@@ -41,6 +42,33 @@ void allow_evictors_calls(SeccompProgram& filter) {
     filter.add(number, SECCOMP_RET_ALLOW, {});
 }
 
+// Each kind of right is numbered from zero, and the kernel refuses those that it does not know. Any other
+// error says nothing about a right.
+long make_strictest_rules() {
+  struct Rights {
+    uint64_t files = 0;
+    uint64_t ports = 0;
+    uint64_t scopes = 0;
+  } rights;
+  const auto make_rules = [&] { return sys(SYS_landlock_create_ruleset, &rights, sizeof rights, 0); };
+  constexpr uint64_t kAbstractSockets = 1;  // The next is for signals, which the thread must send.
+  for (const auto& [kind, wanted] : {std::pair{&rights.files, UINT64_MAX},
+                                     {&rights.ports, UINT64_MAX},
+                                     {&rights.scopes, kAbstractSockets}}) {
+    for (uint64_t right = 1; (right & wanted) != 0; right <<= 1) {
+      *kind |= right;
+      const long rules = make_rules();
+      if (rules == -EINVAL || rules == -E2BIG) {
+        *kind &= ~right;
+        break;
+      }
+      if (rules < 0) return rules;
+      sys(SYS_close, rules);
+    }
+  }
+  return make_rules();
+}
+
 }  // namespace
 
 MaybeFailure confine_this_thread() {
@@ -49,6 +77,7 @@ MaybeFailure confine_this_thread() {
   allow_evictors_calls(filter);
   const long result = filter.install(failing_with(EPERM), 0);
   confined = result == 0;
+  can_open_nothing |= confined;
   return failure_if_negative("confine the evictor thread", result);
 }
 
@@ -83,33 +112,20 @@ void take_offered_filter() {
 
 bool is_confined() { return confined; }
 
-void forget_confinement() { confined = false; }
+void forget_confinement() { confined = can_open_nothing = false; }
 
-// Each kind of right is numbered from zero, and the kernel refuses those that it does not know.
-void give_up_files_and_ports() {
-  struct Rights {
-    uint64_t files = 0;
-    uint64_t ports = 0;
-    uint64_t scopes = 0;
-  } rights;
-  const auto make_rules = [&] { return sys(SYS_landlock_create_ruleset, &rights, sizeof rights, 0); };
-  const auto add = [&](uint64_t& kind, uint64_t right) {
-    kind |= right;
-    const bool is_known = sys(SYS_close, make_rules()) == 0;
-    if (!is_known) kind &= ~right;
-    return is_known;
-  };
-  for (uint64_t* kind : {&rights.files, &rights.ports}) {
-    for (uint64_t right = 1; right != 0 && add(*kind, right);) right <<= 1;
-  }
-  constexpr uint64_t kAbstractSockets = 1;  // The next is for signals, which the thread must send.
-  add(rights.scopes, kAbstractSockets);
-  const long rules = make_rules();
+long give_up_files_and_ports() {
+  if (can_open_nothing) return 0;
+  const long rules = make_strictest_rules();
+  if (rules == -ENOSYS || rules == -EOPNOTSUPP) return 0;  // This kernel has no Landlock.
+  if (rules < 0) return rules;
+  long result = sys(SYS_landlock_restrict_self, rules, 0);
   // Only if it must, since the library's filter copies that flag to the program's threads.
-  if (sys(SYS_landlock_restrict_self, rules, 0) == -EPERM &&
-      sys(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0)
-    sys(SYS_landlock_restrict_self, rules, 0);
+  if (result == -EPERM && sys(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0)
+    result = sys(SYS_landlock_restrict_self, rules, 0);
   sys(SYS_close, rules);
+  can_open_nothing = result == 0;
+  return result == -E2BIG ? 0 : result;  // It has inherited as many layers of rules as a thread can have.
 }
 
 }  // namespace farfence::client

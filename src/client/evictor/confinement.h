@@ -21,7 +21,8 @@ bool is_confined();
 // For a new thread, since a child of fork inherits the last one's note.
 void forget_confinement();
 
-// Gives up all the access to files and sockets that Landlock can forbid.
-void give_up_files_and_ports();
+// Gives up all the access to files and sockets that Landlock can forbid. Returns zero if it has now or
+// earlier, or if no thread of the program could give up more. Otherwise it returns a negative errno.
+[[nodiscard]] long give_up_files_and_ports();
 
 }  // namespace farfence::client

@@ -161,7 +161,9 @@ MaybeFailure Evictor::join_daemon() {
   if (auto failure = try_later_calls()) return failure;
   sys(SYS_chdir, "/");               // Keeps no file system busy.
   if (!may_have_foreign_filter()) {  // One might kill for either.
-    give_up_files_and_ports();
+    // In a run it tries again, if the program takes rules of its own.
+    if (const long result = give_up_files_and_ports(); result < 0 && ready_.is_alone != 0)
+      return kernel_failure("give the evictor thread Landlock rules", result);
     if (has_descriptors_to_spare()) take_on_ballast();
   }
   if (auto failure = own_filters != 0 ? confine_this_thread() : std::nullopt) return failure;
@@ -189,8 +191,13 @@ void Evictor::do_errand() {
   publish(phase_, serving);
 }
 
-void Evictor::follow_landlock() {
-  have_done([] { give_up_files_and_ports(); });
+long Evictor::follow_landlock() {
+  struct Restriction {
+    void operator()() { result = give_up_files_and_ports(); }
+
+    long result = 0;
+  };
+  return have_done(Restriction{}).result;
 }
 
 // A foreign filter might kill for seccomp. An assistant that has just ended is counted for a moment more.

@@ -57,7 +57,8 @@ class Evictor {
   }
 
   // Before the program's first thread gives itself Landlock rules, which shows that its filters allow that.
-  void follow_landlock();
+  // Returns zero or a negative errno.
+  [[nodiscard]] long follow_landlock();
 
   // PR_SET_MM_MAP, for which the program's own filter may kill its threads. `layout` is not far.
   void set_layout(const prctl_mm_map* layout) {

@@ -17,6 +17,7 @@
 #include "client/preload/nudges.h"
 #include "client/preload/robust_mutexes.h"
 #include "client/preload/roll_calls.h"
+#include "client/preload/splices.h"
 #include "client/preload/thread_exit.h"
 #include "client/traps/futexes.h"
 #include "client/traps/rings.h"
@@ -180,6 +181,8 @@ std::optional<long> handle_call_on_memory(Attachment& attachment, const SystemCa
       return handle_identity_call(call);
     case SYS_futex:
       return handle_futex(attachment.arena, call);
+    case SYS_vmsplice:
+      return handle_vmsplice(attachment, arguments);
     case SYS_mmap:
       return handle_mmap(attachment, call);
     case SYS_shmat:
@@ -216,11 +219,14 @@ std::optional<long> handle_signal_to_thread(uint64_t thread, uint64_t signal) {
 }
 
 // The first thread stands for the process.
-void have_evictor_follow_landlock() {
+std::optional<long> have_evictor_follow_landlock() {
   Attachment* const attachment = current_attachment();
-  if (attachment == nullptr || sys(SYS_gettid) != attachment->process_id) return;
+  if (attachment == nullptr || sys(SYS_gettid) != attachment->process_id) return std::nullopt;
   const std::lock_guard lock(attachment->host.mutex);
-  attachment->host.evictor.follow_landlock();
+  const long result = attachment->host.evictor.follow_landlock();
+  if (result == 0) return std::nullopt;
+  complain({"refusing Landlock rules, since farfence's thread could take none: ", cause_of(result)});
+  return result;
 }
 
 }  // namespace
@@ -270,8 +276,7 @@ std::optional<long> handle_system_call(Attachment& attachment, SystemCall& call)
       }
       return std::nullopt;
     case SYS_landlock_restrict_self:
-      have_evictor_follow_landlock();
-      return std::nullopt;
+      return have_evictor_follow_landlock();
     case SYS_rt_sigaction:
       return handle_sigaction(attachment, call);
     case SYS_rt_sigprocmask:
