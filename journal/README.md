@@ -9,6 +9,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 |---|---|
 | [memory-mechanism](memory-mechanism.md) | Far memory is private anonymous memory under userfaultfd |
 | [held-pages](held-pages.md) | Pages that the kernel holds without a pin are found by trying to migrate them |
+| [held-pages-after-fork](held-pages-after-fork.md) | A page that was dirty at a fork leaves only once the daemon has seen it migrate |
 | [lent-priority](lent-priority.md) | The daemon lends priority to an evictor that is starved in the kernel's locks |
 | [uncounted-moves](uncounted-moves.md) | The kernel's count of moved pages is not trusted |
 | [failed-accesses](failed-accesses.md) | A handler of `SIGBUS` may retry a failed access, or leave, but not skip it |

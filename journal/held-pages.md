@@ -131,4 +131,4 @@ A program that [forbids itself `mbind`](bugs/mbind-forbidden-later.md), against 
 ## What is untested
 
 No Ceph or Lustre server was at hand, nor a program that uses kernel TLS or ublk. A pipe stands for them.
-The test passes over a page that `fork` has shared. Linux itself loses such a read if either side writes to the page, and tells programs not to fork during one.
+The test passes over a page that `fork` has shared, so [those have another](held-pages-after-fork.md).

@@ -55,6 +55,12 @@ struct OrderedPage {
   Outcome outcome;  // By the evictor.
 };
 
+// The evictor gives these pages other memory, where the kernel lets it. That shows that nothing holds them.
+struct Migration {
+  PageRange pages;
+  uint32_t swapped;  // It first reads so many of them, whose numbers stand in place of the order's slots.
+};
+
 // A process's orders are numbered, and begun in that order. A place is reused once its order is settled.
 //   settled <= done <= issued
 struct Order {
@@ -119,6 +125,7 @@ struct Mailbox {
   PageRange pages;
   std::atomic<uint32_t> fork_edges;  // By the process, for status. Odd throughout a fork, between calls too.
   uint64_t bytes;                    // no_addresses
+  bool is_for_move;                  // flush: pages that a child shares leave too.
   alignas(64) std::atomic<uint32_t> answered;  // By the daemon, to equal `asked`. A shared futex.
   Refusal refusal;
   uint64_t value;
@@ -324,6 +331,8 @@ struct Channel {
   std::atomic<bool> guarded_as_parent;  // By the daemon: `guarded` counts, though this may be no child.
   std::atomic<bool> commits_on_touch;   // By the daemon: new mappings are to be marked `on_touch`.
   alignas(64) std::atomic<Guard> sigbus_guard;
+  // For each order that has no steps. An earlier daemon would take an unknown step for a drop.
+  alignas(64) std::array<Migration, kOrders> migrations;
   alignas(kPartBytes) std::array<Order, kOrders> orders;
   alignas(kPartBytes) Mailbox mailbox;
   alignas(kPartBytes) Drops drops;

@@ -28,6 +28,7 @@ add_library(farfence_pager STATIC
   paging/calls/repair_wait.cpp
   paging/calls/snapshot.cpp
   paging/evicting/eviction.cpp
+  paging/evicting/examiner.cpp
   paging/evicting/outbox.cpp
   paging/evicting/outbox_packing.cpp
   paging/evicting/shipment.cpp

@@ -26,7 +26,8 @@ from local_cluster import BUILD, FARFENCE, MiB, farfence, flags, wait_until  # n
 CLIENTS = BUILD / "tests" / "faults"
 PATIENCE = 60
 ROLES = "rwsafpxvhjke"
-MAPPING = re.compile(rb"\nAnonymous: +(\d+) kB.*?\nVmFlags:([^\n]*)", re.DOTALL)
+MAPPING = re.compile(rb"(?ms)^([0-9a-f]+)-([0-9a-f]+) .*?\nPrivate_Dirty: +(\d+) kB.*?\nAnonymous: +(\d+) kB"
+                     rb".*?\nVmFlags:([^\n]*)")
 
 
 def anonymous_bytes(pid):
@@ -35,16 +36,32 @@ def anonymous_bytes(pid):
     return 1024 * int(counted[1]) if counted else 0
 
 
+def mappings_of(pid):
+    """For each: whether it is under userfaultfd, its anonymous bytes, and the changed ones that no relative shares.
+
+    The kernel shows a range again if mappings merge while they are read. Such a reading is repeated.
+    """
+    for _ in range(20):
+        found = MAPPING.findall(Path(f"/proc/{pid}/smaps").read_bytes())
+        if all(int(one[1], 16) <= int(following[0], 16) for one, following in zip(found, found[1:])):
+            break
+    return [(b" um " in flags, 1024 * int(anonymous), 1024 * int(own)) for _, _, own, anonymous, flags in found]
+
+
+def unshared_bytes(pid):
+    return sum(own for is_far, _, own in mappings_of(pid) if is_far)
+
+
 def resident_bytes(pid):
     """What the kernel has mapped in the process's ranges that are under userfaultfd.
 
     A walk of the page tables misses a page that arrives behind it as another leaves ahead of it. The kernel's counter
     is quicker, but includes local memory, and may lag. So this is the greater of the two.
     """
-    kib = {True: 0, False: 0}
-    for size, vm_flags in MAPPING.findall(Path(f"/proc/{pid}/smaps").read_bytes()):
-        kib[b" um " in vm_flags] += int(size)
-    return max(1024 * kib[True], anonymous_bytes(pid) - 1024 * kib[False])
+    sums = {True: 0, False: 0}
+    for is_far, anonymous, _ in mappings_of(pid):
+        sums[is_far] += anonymous
+    return max(sums[True], anonymous_bytes(pid) - sums[False])
 
 
 class Sampler(threading.Thread):

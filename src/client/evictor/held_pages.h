@@ -13,9 +13,15 @@
 
 namespace farfence::client {
 
-// It fails for a page with a reference to spare. With no nodes named, every page is migrated.
+// It fails for a page with a reference to spare. With no nodes named, every other page is migrated, unless
+// another process maps it too. See host/paging/evicting/examiner.h for those.
 inline long migrate(uintptr_t address, size_t bytes) {
   return raw_system_call(SYS_mbind, {address, bytes, MPOL_LOCAL, 0, 0, MPOL_MF_MOVE | MPOL_MF_STRICT});
+}
+
+// Its policy has split the mapping.
+inline void end_migration(uintptr_t address, size_t bytes) {
+  raw_system_call(SYS_mbind, {address, bytes, MPOL_DEFAULT});
 }
 
 inline std::optional<long> count_own_faults() {

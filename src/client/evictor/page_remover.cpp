@@ -1,7 +1,5 @@
 #include "client/evictor/page_remover.h"
 
-#include <linux/mempolicy.h>
-
 #include <tuple>
 #include <utility>
 
@@ -124,12 +122,13 @@ void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, ui
   Drops drops;
   Pages remaining = order.pages;
   const auto steps = std::span(order.steps).first(order.step_count);
-  if (!steps.empty() && steps[0].action == Action::discard) {
+  const size_t first = evictor * kPlacesEach;
+  if (steps.empty()) return migrate_in_place(channel, order, staged_at(first));
+  if (steps[0].action == Action::discard) {
     const PageRange pages = steps[0].pages;
     return as_ordered(channel.removals, removing_, pages,
                       [&] { empty_or_trap(address_of(pages.first), bytes_of(pages.count)); });
   }
-  const size_t first = evictor * kPlacesEach;
   size_t end = first;
   {
     Pauses::Moves moves(pauses_, channel.pause,
@@ -162,6 +161,17 @@ void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, ui
   }
   if (channel.removals.reported) return drop_by_moving(channel.removals, drops, first, end);
   drop(drops, staged_at(first), bytes_of(end - first));
+}
+
+// The daemon sees for itself which pages have moved.
+void PageRemover::migrate_in_place(const channel::Channel& channel, const channel::Order& order,
+                                   uintptr_t staged) const {
+  const auto [pages, swapped] = channel.migrations[&order - channel.orders.data()];
+  for (const channel::OrderedPage& page : std::span(order.pages).first(swapped))
+    std::ignore = read_page(staged, address_of(page.slot));
+  if (swapped != 0) empty_or_trap(staged, kPageBytes);
+  migrate(address_of(pages.first), bytes_of(pages.count));
+  end_migration(address_of(pages.first), bytes_of(pages.count));
 }
 
 // The staging area is about to be emptied, so this accounts for each of its places. Afterwards a page that
@@ -289,7 +299,8 @@ void PageRemover::move(Page first, size_t first_staged, Pages pages) {
     } else if (result == -EAGAIN) {
       sys(SYS_sched_yield);
     } else if (result == -EBUSY && next >= unshared_end) {
-      // A page that was ever shared by fork looks pinned until it is written.
+      // A page that was ever shared by fork looks pinned until it is written. The daemon has made sure that
+      // this parts it from no holder.
       sys(SYS_madvise, source + offset, count * kPageBytes, MADV_POPULATE_WRITE);
       unshared_end = next + count;
     } else if (result != -EBUSY && count > 1) {
@@ -324,7 +335,7 @@ bool PageRemover::copy_out(PageRange pages, uintptr_t staged) const {
   };
   const bool copied =
       set_write_protection(pages, UFFDIO_WRITEPROTECT_MODE_WP) == 0 && !may_be_held(address, bytes, copy);
-  raw_system_call(SYS_mbind, {address, bytes, MPOL_DEFAULT});  // The test's policy has split the mapping.
+  end_migration(address, bytes);
   empty_or_trap(copied ? address : staged, bytes);
   // They would pass for clean with the next daemon.
   if (!copied && set_write_protection(pages, 0) < 0) __builtin_trap();

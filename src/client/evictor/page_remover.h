@@ -67,6 +67,7 @@ class PageRemover {
   static constexpr size_t kPlaces = channel::kEvictors * kPlacesEach;
 
   [[nodiscard]] uintptr_t address_of(Page page) const { return arena_ + bytes_of(page); }
+  void migrate_in_place(const channel::Channel& channel, const channel::Order& order, uintptr_t staged) const;
   void drop(Drops& drops, uintptr_t staged, size_t staged_bytes) const;
   void drop_by_moving(channel::Removals& removals, const Drops& drops, size_t first, size_t end);
   void move(Page first, size_t first_staged, Pages pages);

@@ -295,10 +295,11 @@ PageRange Arena::next_used(PageRange pages) const {
   return {first, used.find(false, first, pages.end()) - first};
 }
 
-bool Arena::write_back(PageRange pages) {
-  const channel::Channel& channel = host_.evictor.channel();
+bool Arena::write_back(PageRange pages, bool is_for_move) {
+  channel::Channel& channel = host_.evictor.channel();
   for (bool all_left = true;; LongCall::let_others_in()) {
     const PageRange step = first_step_of_flush(channel.unprotected, pages);
+    channel.mailbox.is_for_move = is_for_move;
     host_.call(channel::Call::flush, step);
     all_left &= channel.mailbox.value == 0;
     pages = {step.end(), pages.count - step.count};

@@ -36,7 +36,7 @@ struct HolderTest {
   void operator()() {
     held = may_be_held(address, bytes,
                        [&] { return are_readable({reinterpret_cast<const uint8_t*>(address), bytes}); });
-    raw_system_call(SYS_mbind, {address, bytes, MPOL_DEFAULT});  // In place of the test's policy.
+    end_migration(address, bytes);
   }
 
   uintptr_t address;

@@ -22,6 +22,7 @@ struct FrameUsage {
   uint64_t total_admitted = 0;  // Pages brought in, for any reason.
   uint64_t total_misses = 0;    // Pages that a thread waited for from a donor.
   Duration total_stall{};       // Summed over those misses.
+  bool has_assistants = false;  // Further evictors, whose processor time passes for the program's.
 };
 
 enum class Overdraft : uint8_t {

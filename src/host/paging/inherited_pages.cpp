@@ -10,12 +10,12 @@ constexpr Duration kLongestWait = 500ms;
 constexpr size_t kLongestSearch = 64;
 
 // What lies between the runs is protected already, or absent. But a call fails at a mapping that is not far.
-void protect(std::span<const PageRange> runs, AddressSpace& space) {
-  if (runs.empty() || space.protect({runs.front().first, runs.back().end() - runs.front().first}) ||
-      runs.size() == 1)
-    return;
-  protect(runs.first(runs.size() / 2), space);
-  protect(runs.subspan(runs.size() / 2), space);
+bool protect(std::span<const PageRange> runs, AddressSpace& space) {
+  if (runs.empty() || space.protect({runs.front().first, runs.back().end() - runs.front().first}))
+    return true;
+  if (runs.size() == 1) return false;
+  const bool first_half = protect(runs.first(runs.size() / 2), space);
+  return protect(runs.subspan(runs.size() / 2), space) && first_half;
 }
 
 // Shared pages stay in memory even if the parent gives up its frames for the child. So a child that has pages
@@ -47,7 +47,18 @@ void InheritedPages::guard(std::span<const ResidentRun> resident, AddressSpace& 
     if (run.dirty) dirty.push_back(run.pages);
   }
   mark_guarded(*guarded_, resident);
-  if (inherited > frames.loose_copies()) protect(dirty, space);
+  if (inherited <= frames.loose_copies() || !protect(dirty, space)) return;
+  for (const PageRange run : dirty) {
+    for (Page page = run.first; page < run.end(); ++page) untouched_.insert(page);
+  }
+}
+
+void InheritedPages::recover(std::span<const ResidentRun> resident) {
+  for (const auto& [pages, is_unprotected] : resident) {
+    for (Page page = pages.first; guarded_ != nullptr && !is_unprotected && page < pages.end(); ++page) {
+      if (is_guarded(page)) untouched_.insert(page);
+    }
+  }
 }
 
 void InheritedPages::guard_parent(channel::Channel& channel, std::span<const ResidentRun> dirty,
@@ -79,6 +90,7 @@ void InheritedPages::review(const PageTable& table, const FrameAccount& frames) 
 void InheritedPages::follow(Page page, PageState before, PageState state) {
   if (!is_mapped_dirty(state) && state != PageState::moving && guarded_->test(page))
     guarded_->set(page, false);
+  if (is_mapped_dirty(before) && !is_mapped_dirty(state)) untouched_.erase(page);
   if (!counting_) return;
   if (before == PageState::outbox) ++departures_;
   if (!is_mapped(state)) {
@@ -91,6 +103,7 @@ void InheritedPages::follow(Page page, PageState before, PageState state) {
 void InheritedPages::on_write(Page page) {
   if (!is_guarded(page)) return;
   guarded_->set(page, false);
+  untouched_.erase(page);
   if (counting_) own_.insert(page);
 }
 

@@ -6,6 +6,7 @@
 
 #include "host/cache/frame_account.h"
 #include "host/paging/process.h"
+#include "host/paging/sparse_pages.h"
 
 namespace farfence::host {
 
@@ -25,10 +26,14 @@ class InheritedPages {
   static void mark_guarded(channel::PageBits& guarded, std::span<const ResidentRun> resident);
   // For a new child, once its pages have been entered, and before it runs any of the program's code.
   void guard(std::span<const ResidentRun> resident, AddressSpace& space, const FrameAccount& frames);
-  // For a parent whose copies are rationed, while the gate is closed.
+  // In its place, for a child that an earlier daemon has served, and has never guarded as a parent.
+  void recover(std::span<const ResidentRun> resident);
+  // For a parent whose writes must be seen, while the gate is closed.
   void guard_parent(channel::Channel& channel, std::span<const ResidentRun> dirty, AddressSpace& space);
   // Whether the page is dirty, whatever its protection says.
   [[nodiscard]] bool is_guarded(Page page) const { return guarded_ != nullptr && guarded_->test(page); }
+  // The dirty pages that have been protected ever since it was born. Nothing can hold one to write for it.
+  [[nodiscard]] const SparsePages& untouched() const { return untouched_; }
   // Spares the evictor a fault for each of the pages that it is about to move.
   void release(PageRange pages, AddressSpace& space) const;
 
@@ -57,6 +62,7 @@ class InheritedPages {
   void follow(Page page, PageState before, PageState state);
 
   channel::PageBits* guarded_;  // Null unless it is a child, or such a parent.
+  SparsePages untouched_;
   bool counting_ = false;
   absl::btree_set<Page> own_;  // Mapped, and loaded or written since the count began.
   uint64_t first_outbox_ = 0;  // Pages in the outbox when the count began.

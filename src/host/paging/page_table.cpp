@@ -46,7 +46,7 @@ bool PageTable::occupy(Page page, PageWord flags, uint64_t most_held) {
   std::atomic<int32_t>& absent = count_of(PageState::absent);
   int32_t left = absent;
   do {
-    if (kArenaPages - left >= most_held) return false;
+    if (minus_or_zero(kArenaPages - left, count(PageState::shared_dirty)) >= most_held) return false;
   } while (!absent.compare_exchange_weak(left, left - 1));
   mark_used(page);
   ++count_of(PageState::loading);  // First, so that this count is never too low. Hedges rest on it.

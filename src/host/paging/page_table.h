@@ -13,7 +13,7 @@
 
 namespace farfence::host {
 
-// Every state but `absent` holds a frame.
+// Every state but `absent` and `shared_dirty` holds a frame.
 enum class PageState : uint8_t {
   absent,        // On the donors; or, by its version, zeros or lost.
   loading,       // Asked for, or about to be.
@@ -23,6 +23,7 @@ enum class PageState : uint8_t {
   dirty,         //
   stuck_clean,   // Chosen, but it could not leave. Out of the replacement queue for a while.
   stuck_dirty,   //
+  shared_dirty,  // Chosen, but it cannot leave while a child of fork maps it. See Examiner.
   dropping,      // Under an order.
   moving,        //
   outbox,        // Waiting for acknowledgements.
@@ -96,7 +97,9 @@ class PageTable {
   [[nodiscard]] uint64_t count(PageState state) const {
     return std::max(counts_[static_cast<size_t>(state)].load(), 0);
   }
-  [[nodiscard]] uint64_t held() const { return kArenaPages - count(PageState::absent); }
+  [[nodiscard]] uint64_t held() const {
+    return minus_or_zero(kArenaPages - count(PageState::absent), count(PageState::shared_dirty));
+  }
   [[nodiscard]] uint64_t queued() const {
     uint64_t sum = 0;  // Against the order of a page's life, so that none is counted twice.
     for (const auto state : {PageState::dirty, PageState::unprotecting, PageState::clean})
@@ -167,10 +170,10 @@ constexpr bool is_in_call(PageState state) {
   return state == PageState::installing || state == PageState::unprotecting;
 }
 constexpr bool is_mapped(PageState state) {
-  return state >= PageState::clean && state <= PageState::stuck_dirty;
+  return state >= PageState::clean && state <= PageState::shared_dirty;
 }
 constexpr bool is_mapped_dirty(PageState state) {
-  return state == PageState::dirty || state == PageState::stuck_dirty;
+  return state == PageState::dirty || state == PageState::stuck_dirty || state == PageState::shared_dirty;
 }
 // Than on the donors.
 constexpr bool is_newer_here(PageState state) {

@@ -10,7 +10,8 @@ void lift_guards_around(Context& context, Page written) {
   std::vector<ResidentRun> runs;
   const PageRange block{written - written % kBlock, kBlock};
   for (Page page = block.first; page < block.end(); ++page) {
-    if (inherited.is_guarded(page) && is_mapped_dirty(context.table.state(page)))
+    const PageState state = context.table.state(page);
+    if (inherited.is_guarded(page) && is_mapped_dirty(state) && state != PageState::shared_dirty)
       append_resident(runs, page, /*dirty=*/true);
   }
   for (const ResidentRun& run : runs) {

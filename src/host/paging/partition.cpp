@@ -40,6 +40,7 @@ void Partition::start(std::span<const ResidentRun> resident, bool taking_over, I
     }
   }
   if (!taking_over) inherited.guard(resident, context_.space, context_.frames);
+  if (taking_over && !context_.channel.guarded_as_parent) inherited.recover(resident);
   inherited.start_counting(context_.table);
   context_.poisoned = taking_over || context_.table.lost() != 0;
   if (taking_over) take_over();
@@ -80,6 +81,7 @@ void Partition::adopt(Page page, bool dirty) {
 
 // docs/architecture.md, "Restart".
 void Partition::take_over() {
+  if (context_.channel.mailbox.fork_edges != 0) eviction_.examiner().on_fork();
   calls_.accept();
   context_.rations_copies.set(context_.channel.guarded_as_parent);
   // A report that the last daemon read and did not answer is not sent again. Nor is a bell rung again.
@@ -232,6 +234,7 @@ void Partition::maintain(Lane& lane, Instant now) {
   Instant due = turn_backoff_.next_look(now);
   context_.drops.while_still([&] {
     turn_backoff_.reset();
+    eviction_.order_examined_before_fork(now);
     due = step_calls(lane, now);
     if (!calls_.holds_orders()) due = std::min(due, eviction_.evict(pressed, now));
   });
@@ -418,6 +421,7 @@ void Partition::publish(Instant now) {
   context_.usage.mapped = context_.table.mapped();
   context_.usage.stuck = context_.table.stuck();
   context_.usage.in_outbox = context_.table.count(PageState::outbox);
+  context_.usage.has_assistants = context_.channel.assistants != 0;
   context_.usage.locked = context_.channel.locked_pages;
   context_.usage.total_written = context_.write_protect_faults;
   context_.usage.written = context_.table.written_pages();

@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "host/replicas/replicas.h"
@@ -31,6 +32,14 @@ struct Fault {
 struct ResidentRun {
   PageRange pages;
   bool dirty = false;
+};
+
+// The memory that a page has.
+struct PhysicalPage {
+  [[nodiscard]] bool is_present() const { return number != 0; }
+
+  uint64_t number = 0;     // Zero if it is in swap, or if that is not known.
+  bool is_shared = false;  // Another process maps it too.
 };
 
 // Calls on the address space. Each may block for tens of milliseconds while the process forks or changes
@@ -82,6 +91,10 @@ class Surroundings {
   [[nodiscard]] virtual bool has_ends_to_tend() const { return false; }
   // As the kernel counts them, with its copies on write.
   [[nodiscard]] virtual uint64_t page_faults() const { return 0; }
+  // For each of these pages, which rise. This one may block, as a call on the address space may.
+  [[nodiscard]] virtual std::vector<PhysicalPage> memory_of(std::span<const Page> pages) const {
+    return std::vector<PhysicalPage>(pages.size());
+  }
   // These slots hold nothing.
   virtual void free_outbox_memory(uint32_t /*first_slot*/, uint32_t /*slots*/) {}
   // The daemon is about to end, and waits only for the children that it already expects.

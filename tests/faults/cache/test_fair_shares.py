@@ -8,6 +8,7 @@ from actors import Actor, Service
 from cache.test_reservations_in_cgroups import SERVE
 from fleets import holds_within, problems
 from local_cluster import MiB, wait_until
+from record import unshared_bytes
 from tenants import assert_comes_to, assert_keeps
 
 
@@ -96,7 +97,17 @@ def test_a_parent_that_only_waits_leaves_a_divided_reservation_to_its_workers(ma
     rig = make_rig(cache="256M")
     parent = Actor(rig, "server", "fill 64", "child 2; fill 26; repeat; read-any 0 40; sleep 5000",
                    "sleep 2000000; read-any 0 3000", reserve="64M", limit="64M", divide_reservation=True)
-    assert holds_within(30, lambda: parent.mib() <= 13), f"the parent still has {parent.mib():.0f} MiB"
+
+    def mib():
+        """It also maps changed pages that a worker keeps, and pays for."""
+        [frames] = [each["resident_bytes"] for each in rig.partitions() if each["pid"] == parent.pid]
+        return max(frames, unshared_bytes(parent.pid)) / MiB
+
+    def stays_small():
+        """Its quota also dips for a moment, while the workers fill theirs."""
+        return mib() <= 13 and not holds_within(4, lambda: mib() > 13)
+
+    assert holds_within(30, stays_small), f"the parent still has {mib():.0f} MiB"
 
 
 def count_reversals(quotas, share):

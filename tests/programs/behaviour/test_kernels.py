@@ -90,6 +90,54 @@ def test_direct_reads_from_nfs_arrive_in_pages_that_were_on_their_way_to_swap(sm
     assert reader.stdout.readline() == "[True, True]\n", "a read was lost"
 
 
+# Two reads wait for the server while it forks. One buffer is pressed beside the child, and both after it.
+FORKING_READER = """import mmap, os, signal, sys, threading, time
+SIZE = 2**14
+file = os.open(sys.argv[1], os.O_DIRECT)
+other = mmap.mmap(-1, 2**23, mmap.MAP_PRIVATE)
+def read_and_fork():
+    buffer = mmap.mmap(-1, SIZE, mmap.MAP_PRIVATE)
+    reader = threading.Thread(target=os.preadv, args=(file, [buffer], 0))
+    reader.start()
+    while "nfs_file_direct_read" not in open(f"/proc/{reader.native_id}/stack").readline():
+        time.sleep(0.01)
+    if (child := os.fork()) == 0:
+        os.kill(os.getpid(), signal.SIGSTOP)
+    os.waitpid(child, os.WUNTRACED)
+    return buffer, reader, child
+def press():
+    for page in range(2 * 2**11):
+        other[page // 2 * 1237 * 4096 % len(other)] = 1
+def end(child):
+    os.kill(child, signal.SIGKILL)
+    os.waitpid(child, 0)
+input("opened\\n")
+reads = [read_and_fork()]
+press()
+end(reads[0][2])
+reads.append(read_and_fork())
+end(reads[1][2])
+press()
+print("swept", flush=True)
+for _, reader, _ in reads:
+    reader.join()
+print([buffer[:].count(b"n") == SIZE for buffer, _, _ in reads])
+"""
+
+
+@pytest.mark.parametrize("series", [pytest.param(series, marks=pytest.mark.guest(series, modules=["nfsd", "nfsv4"]))
+                                    for series in ("6.12", "6.18")])
+def test_direct_reads_from_nfs_arrive_in_pages_that_a_fork_has_shared(small_cluster, series):
+    execute(["sh", "-ec", MOUNT])
+    reader = small_cluster.start([sys.executable, "-c", FORKING_READER, "/mnt/file"], attach="at-once", limit="4M")
+    assert reader.stdout.readline() == "opened\n"
+    execute(["ip", "address", "delete", f"{SERVER}/32", "dev", "lo"])
+    print(file=reader.stdin, flush=True)
+    assert reader.stdout.readline() == "swept\n"
+    execute(["ip", "address", "add", SERVER, "dev", "lo"])
+    assert reader.stdout.readline() == "[True, True]\n", "a read was lost"
+
+
 REWRITER = """import mmap
 memory = mmap.mmap(-1, 16 << 20, mmap.MAP_PRIVATE)
 print(flush=True)

@@ -73,7 +73,9 @@ void Gauge::stop_watching(Page page, Instant now) {
 // Further evictors may use its processor time, so only a fault ends its sleep.
 void Gauge::note_processor_time(Duration total, Instant now) {
   next_timing_ = now + kTimingInterval;
-  if (std::exchange(processor_time_, total) != total) last_ran_ = now;
+  const bool is_spoilt = spoilt_readings_ > 0 && processor_time_ != Duration();
+  if (is_spoilt) --spoilt_readings_;
+  if (std::exchange(processor_time_, total) != total && !is_spoilt) last_ran_ = now;
   if (total != Duration() && now - last_ran_ > kIdleTime) is_asleep_ = true;
 }
 

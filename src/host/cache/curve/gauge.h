@@ -60,6 +60,8 @@ class Gauge {
   // All that the program's own threads have used so far, or zero if that is not known.
   [[nodiscard]] bool wants_processor_time(Instant now) const { return now >= next_timing_; }
   void note_processor_time(Duration total, Instant now);
+  // For any thread. The next reading includes their time, and the one after it may.
+  void note_assistants() { spoilt_readings_.store(2, std::memory_order_relaxed); }
   // Cheap enough for every tick.
   void classify(Instant now, const Trust& trust);
   // True if it has made probes due. A process whose frames nobody else wants gets few, or none.
@@ -135,6 +137,7 @@ class Gauge {
   Duration processor_time_{};
   Instant next_timing_;
   Instant last_ran_;
+  std::atomic<int> spoilt_readings_ = 0;
   bool is_too_quiet_ = false;
   bool is_asleep_ = false;
   Behaviour behaviour_ = Behaviour::reusing;

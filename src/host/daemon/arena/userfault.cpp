@@ -14,6 +14,8 @@ namespace {
 constexpr uint64_t kPagemapPresent = uint64_t{1} << 63;
 constexpr uint64_t kPagemapSwapped = uint64_t{1} << 62;
 constexpr uint64_t kPagemapProtected = uint64_t{1} << 57;
+constexpr uint64_t kPagemapExclusive = uint64_t{1} << 56;
+constexpr uint64_t kPagemapNumber = (uint64_t{1} << 55) - 1;
 constexpr uint64_t kPageIsUnprotected = 1 << 1;  // PAGE_IS_WRITTEN
 // A poison mark looks swapped too, but has the last swap type, which no swap device or migration has.
 constexpr uint64_t kPagemapSwapType = 31;
@@ -237,6 +239,24 @@ Result<std::vector<ResidentRun>> Userfault::resident(int tid, const absl::btree_
   if (uint64_t entry = 0; !read_pagemap(pagemap, 0, {&entry, 1}))
     return fail_errno("cannot open its page map");
   return runs;
+}
+
+std::vector<PhysicalPage> Userfault::memory_of(int tid, std::span<const Page> pages) const {
+  constexpr Page kLongestGap = 64;  // That takes no longer to read than another call would.
+  std::vector<PhysicalPage> memory(pages.size());
+  const Fd pagemap = pages.empty() ? Fd() : open_pagemap(tid);
+  std::vector<uint64_t> entries;
+  for (size_t first = 0, end = 1; first < pages.size(); first = end++) {
+    while (end < pages.size() && pages[end] - pages[end - 1] <= kLongestGap) ++end;
+    entries.resize(pages[end - 1] + 1 - pages[first]);
+    if (!read_pagemap(pagemap, pages[first], entries)) break;
+    for (size_t index = first; index < end; ++index) {
+      const uint64_t entry = entries[pages[index] - pages[first]];
+      if ((entry & kPagemapPresent) != 0)
+        memory[index] = {.number = entry & kPagemapNumber, .is_shared = (entry & kPagemapExclusive) == 0};
+    }
+  }
+  return memory;
 }
 
 AddressSpace::Installed Userfault::install(PageRange pages, const std::byte* contents, bool writable) {

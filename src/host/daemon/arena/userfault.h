@@ -75,6 +75,9 @@ class Userfault final : public AddressSpace {
   [[nodiscard]] Result<std::vector<ResidentRun>> resident(int tid,
                                                           const absl::btree_set<Extent>& extents) const;
 
+  // See Surroundings.
+  [[nodiscard]] std::vector<PhysicalPage> memory_of(int tid, std::span<const Page> pages) const;
+
   Installed install(PageRange pages, const std::byte* contents, bool writable) override;
   bool unprotect(PageRange pages) override;
   bool protect(PageRange pages) override;

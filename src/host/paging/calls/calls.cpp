@@ -137,6 +137,7 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
     case Kind::await_copies:
       return await_copies(call, now);
     case Kind::fork_confirm:
+      eviction_.examiner().on_fork();
       if (context_.fork == ForkStage::frozen) call.value = snapshot_->ticket();
       if (context_.fork == ForkStage::handed_over) call.value = ~snapshot_->ticket();
       return Refusal::none;
@@ -315,7 +316,9 @@ void Calls::release(PageRange pages) {
 
 Calls::Verdict Calls::flush(Call& call) {
   if (eviction_.busy()) return std::nullopt;
-  if (call.slice.count == 0) call.unflushed = call.slice = next_slice(call);
+  if (call.slice.count == 0) call.unexamined = call.unflushed = call.slice = next_slice(call);
+  call.unexamined = eviction_.order_examination(call.unexamined);
+  if (eviction_.busy()) return std::nullopt;
   call.unflushed = eviction_.order_flush(call.unflushed);
   if (eviction_.busy() || call.unflushed.count != 0) return std::nullopt;
   for (const PageRange part : parts_in_use(call.slice)) {
@@ -371,7 +374,8 @@ Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
                   "the fork was interrupted, and the donors have meanwhile lost pages that the child needs");
   }
   if (!call.begun && !context_.channel.holds.forking &&
-      !context_.frames.may_fork(context_.surroundings.page_faults() + context_.usage.total_admitted))
+      (eviction_.delays_fork(now) ||
+       !context_.frames.may_fork(context_.surroundings.page_faults() + context_.usage.total_admitted)))
     return std::nullopt;
   if (awaits_ends(call, now)) return std::nullopt;
   const Verdict verdict = try_fork(call, outgoing, now);

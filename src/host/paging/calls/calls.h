@@ -37,6 +37,7 @@ class Calls {
     PageRange pages;
     // A long range is done in slices. The pages before this one are finished, and it is empty between two.
     PageRange slice;
+    PageRange unexamined;
     PageRange unflushed;
     std::vector<Extent> missing;  // Of a commit, as are the next two.
     size_t backed = 0;

@@ -85,6 +85,7 @@ bool Eviction::settle(Instant now) {
 }
 
 void Eviction::settle(channel::Order& order, OrderBooks& books, Instant now) {
+  if (books.is_examination) enter(examiner_.finish(), now);
   const size_t pinned_before = pinned_.size();
   std::vector<Page> made_clean;
   std::vector<Page> dropped;
@@ -115,6 +116,37 @@ void Eviction::settle(channel::Order& order, OrderBooks& books, Instant now) {
   // No page may be mapped again sooner: a new daemon would settle the order again, and take it for unmapped.
   for (const Page page : dropped) context_.table.set_state(page, PageState::absent);
   for (const Page page : made_clean) show_if_reserved(page);
+}
+
+void Eviction::enter(Examiner::Findings findings, Instant now) {
+  if (findings.free.empty() && findings.held.empty()) return;
+  in_vain_ = findings.free.empty();
+  has_examined_ |= !in_vain_;
+  readmit(findings.free, &PagePolicy::put_back);
+  pinned_.insert(pinned_.end(), findings.held.begin(), findings.held.end());
+  if (!findings.held.empty()) retry_pinned_at_ = std::min(retry_pinned_at_, now + kRetryPinned);
+  if (in_vain_) retry_pinned_at_ = now + kRetryPinned;
+}
+
+bool Eviction::may_examine() const {
+  return examiner_.has_victims() && !examiner_.is_examining() && may_order();
+}
+
+void Eviction::examine_victims(Instant now) {
+  if (!may_examine()) return;
+  const size_t index = free_order();
+  enter(examiner_.begin_for_victims(index), now);
+  if (examiner_.is_examining()) announce(index, /*is_examination=*/true);
+}
+
+void Eviction::order_examined_before_fork(Instant now) {
+  if (!std::exchange(has_examined_, false) || context_.fork != ForkStage::draining || !may_order() ||
+      context_.channel.holds.forking)
+    return;
+  choose_victims(std::min<uint64_t>(std::max<int64_t>(shortfall(now), 0), spare_pages()), /*hurried=*/true,
+                 now);
+  put_back_passed_over();
+  if (!victims_.empty()) issue_victims();
 }
 
 bool Eviction::awaits_order() const {
@@ -189,7 +221,10 @@ int64_t Eviction::frames_until_due(Instant now) const {
   const uint64_t batch =
       std::clamp(std::min(frames_to_keep_free(), unreserved_frames()) / parts, smallest, largest);
   const int64_t attainable = std::min(shortfall(now), static_cast<int64_t>(spare_pages()));
-  return static_cast<int64_t>(busy() ? std::max(batch, kLeastToOverlap) : batch) - attainable;
+  // An examination is about to yield better victims.
+  const uint64_t overlap =
+      std::max(kLeastToOverlap, examiner_.is_examining() ? frames_to_keep_free() / 2 : 0);
+  return static_cast<int64_t>(busy() ? std::max(batch, overlap) : batch) - attainable;
 }
 
 bool Eviction::admits_fault(Instant now) {
@@ -244,6 +279,9 @@ void Eviction::follow_quota() {
 Instant Eviction::evict(bool pressed, Instant now) {
   turnover_.advance(now);
   if (pressed) pressed_until_ = now + kPressureLasts;
+  examiner_.note_dirty_pages();
+  const Instant look_at_shared_at = examiner_.look_at_shared(now);
+  examine_victims(now);
   follow_quota();
   context_.table.inherited.review(context_.table, context_.frames);
   // However slow a pass that frees nothing, a fault that waits must see its end.
@@ -273,12 +311,14 @@ Instant Eviction::evict(bool pressed, Instant now) {
       turnover_.add(victims_.size());
       issue_victims();
       if (is_due(now)) return now;  // One order at a time keeps the lock's holds short.
-    } else if (!exhausted_ && wanted != 0 && (may_move_more() || seeks_clean_pages(now))) {
+    } else if (!exhausted_ && wanted != 0 && !examiner_.is_full() &&
+               (may_move_more() || seeks_clean_pages(now))) {
       return now;  // The search was cut short.
     }
   }
-  return std::min(
-      {retry_pinned_at_, retry_unwritable_at_, departures_.are_wanted() ? now + kRetryRefill : kNever});
+  if (may_examine()) return now;
+  return std::min({retry_pinned_at_, retry_unwritable_at_, look_at_shared_at,
+                   departures_.are_wanted() ? now + kRetryRefill : kNever});
 }
 
 bool Eviction::must_stay(Page page) const {
@@ -362,6 +402,11 @@ void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
       retry_unwritable_at_ = std::min(retry_unwritable_at_, now + wait_for_unwritable());
       continue;
     }
+    if (dirty && examiner_.must_examine(*page)) {
+      if (examiner_.is_full()) return passed_over_.push_back(*page);
+      examiner_.add_victim(*page);
+      continue;
+    }
     const bool continues = !victims_.empty() && victims_.back().dirty == dirty &&
                            (victims_.back().page + 1 == *page || victims_.back().page == *page + 1);
     if (inherited.has_many_copies(context_.frames) && inherited.is_own(*page)) ++copies_in_turn_;
@@ -433,6 +478,7 @@ void Eviction::order_probes(Instant now) {
 bool Eviction::take(Page page, PageState state) {
   FARFENCE_CHECK(is_mapped(state));  // One in the outbox would be dropped as clean.
   const bool dirty = is_mapped_dirty(state);
+  if (dirty && examiner_.must_examine(page)) return false;
   if (!context_.table.change(page, state, dirty ? PageState::moving : PageState::dropping)) return false;
   context_.habits.on_departure(page, dirty);
   victims_.push_back({.page = page, .dirty = dirty, .slot = dirty ? outbox_.lend() : 0});
@@ -459,8 +505,12 @@ void Eviction::issue_victims() {
   victims_.clear();
 }
 
+size_t Eviction::free_order() const {
+  return std::ranges::find(orders_, false, &OrderBooks::busy) - orders_.begin();
+}
+
 void Eviction::issue(std::span<const Victim> victims) {
-  const size_t free = std::ranges::find(orders_, false, &OrderBooks::busy) - orders_.begin();
+  const size_t free = free_order();
   channel::Order& order = context_.channel.orders.at(free);
   uint32_t steps = 0;
   channel::Step step{};
@@ -483,7 +533,8 @@ void Eviction::issue(std::span<const Victim> victims) {
   announce(free);
 }
 
-void Eviction::announce(size_t index) {
+void Eviction::announce(size_t index, bool is_examination) {
+  orders_[index].is_examination = is_examination;
   orders_[index].busy = true;
   orders_[index].issued = ++last_number_;
   ++busy_;
@@ -497,6 +548,13 @@ void Eviction::order_discard(PageRange pages) {
   announce(0);
 }
 
+PageRange Eviction::order_examination(PageRange pages) {
+  examiner_.note_dirty_pages();
+  while (pages.count != 0 && !examiner_.is_examining()) pages = examiner_.begin_for_flush(pages, /*order=*/0);
+  if (examiner_.is_examining()) announce(0, /*is_examination=*/true);
+  return pages;
+}
+
 PageRange Eviction::order_flush(PageRange pages) {
   Page page = pages.first;
   for (; page < pages.end() && victims_.size() < channel::kOrderSteps; ++page) {
@@ -506,8 +564,8 @@ PageRange Eviction::order_flush(PageRange pages) {
     }
     const PageState state = context_.table.state(page);
     if (is_in_call(state) || (is_mapped_dirty(state) && !outbox_.has_room())) break;
-    if (state == PageState::dirty) context_.policy.forget(page);
-    if (is_mapped_dirty(state)) take(page, state);
+    if (is_mapped_dirty(state) && take(page, state) && state == PageState::dirty)
+      context_.policy.forget(page);
   }
   for (Victim& victim : victims_) victim.flushed = true;
   context_.habits.forget();  // A program that makes memory read-only has ended some phase of writing.

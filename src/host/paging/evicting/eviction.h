@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "host/paging/evicting/departures.h"
+#include "host/paging/evicting/examiner.h"
 #include "host/paging/evicting/outbox.h"
 #include "host/paging/evicting/outbox_memory.h"
 #include "host/paging/evicting/turnover.h"
@@ -38,14 +39,23 @@ class Eviction {
   // The same for a fault on a page in the outbox.
   [[nodiscard]] bool admits_recall(Instant now) const;
 
-  // Neither may be called while busy.
+  // Every fork calls for a new examination, so forks in a row would otherwise let no dirty page leave.
+  void order_examined_before_fork(Instant now);
+  // Whether a fork should wait, while pages that earlier children shared are leaving.
+  [[nodiscard]] bool delays_fork(Instant now) {
+    return !short_of_replicas() && !is_stuck(now) && examiner_.is_taking_many_back(now);
+  }
+
+  // None of these three may be called while busy.
   void order_discard(PageRange pages);
-  // Moves out dirty pages from the start of the range, and returns the part that is still to be looked at.
+  // Each of these deals with the start of the range, and returns the part that is still to be looked at. The
+  // first has pages examined, and the second moves dirty ones out.
+  PageRange order_examination(PageRange pages);
   PageRange order_flush(PageRange pages);
 
   // The frames are taken by pages that cannot leave, so waiting will not free one.
   [[nodiscard]] bool is_stuck(Instant now) const {
-    return !busy() && exhausted_ && outbox_.expected(now) == 0;
+    return !busy() && exhausted_ && !examiner_.has_victims() && outbox_.expected(now) == 0;
   }
   // The last order freed nothing. Gigabytes of pinned pages in a row take seconds to try.
   [[nodiscard]] bool finds_only_pins() const { return in_vain_; }
@@ -58,6 +68,7 @@ class Eviction {
   void hasten_retry(Instant now);
   [[nodiscard]] bool short_of_replicas() const { return !unwritable_.empty() || outbox_.short_of_replicas(); }
   [[nodiscard]] Departures& departures() { return departures_; }
+  [[nodiscard]] Examiner& examiner() { return examiner_; }
 
  private:
   [[nodiscard]] bool awaits_order() const;
@@ -71,12 +82,17 @@ class Eviction {
 
   struct OrderBooks {
     bool busy = false;
+    bool is_examination = false;
     uint64_t issued = 0;
     std::vector<Victim> victims;  // As in the channel.
   };
 
   void restore(const channel::Order& order, OrderBooks& books);
   void settle(channel::Order& order, OrderBooks& books, Instant now);
+  void enter(Examiner::Findings findings, Instant now);
+  [[nodiscard]] bool may_examine() const;
+  void examine_victims(Instant now);
+  [[nodiscard]] size_t free_order() const;
   [[nodiscard]] bool may_order(uint32_t count = 1) const;
   [[nodiscard]] bool pausing() const { return context_.channel.pause.wanted; }
   [[nodiscard]] uint64_t unreserved_frames() const;
@@ -93,7 +109,8 @@ class Eviction {
   void put_back_passed_over();
   void choose_victims(uint64_t count, bool hurried, Instant now);
   void order_probes(Instant now);
-  // False if the page is no longer in that state, as when a worker has begun to lift its protection.
+  // False if the page is no longer in that state, as when a worker has begun to lift its protection, or if it
+  // must be examined first.
   bool take(Page page, PageState state);
   [[nodiscard]] uint64_t most_separate_drops() const;
   [[nodiscard]] bool seeks_clean_pages(Instant now) const;
@@ -101,7 +118,7 @@ class Eviction {
   unsigned take_neighbours(Page page, uint64_t count);
   void issue_victims();
   void issue(std::span<const Victim> victims);
-  void announce(size_t index);
+  void announce(size_t index, bool is_examination = false);
   void set_aside(Page page, bool dirty, std::vector<Page>& list);
   [[nodiscard]] Duration wait_for_unwritable() const;
   void retry_unwritable(Instant now);
@@ -111,6 +128,8 @@ class Eviction {
   Outbox& outbox_;
   OutboxMemory outbox_memory_;
   Departures departures_{context_};
+  Examiner examiner_{context_};
+  bool has_examined_ = false;  // Since it last could give orders.
   Turnover turnover_;
   std::array<OrderBooks, channel::kOrders> orders_;
   uint64_t last_number_ = 0;

@@ -261,6 +261,10 @@ bool Faults::serve_mapped(const Fault& fault, PageState state, Instant now) {
     return true;
   }
   if (state == PageState::unprotecting) return true;
+  if (state == PageState::shared_dirty) {
+    if (!find_frame(/*write=*/true, now)) return false;
+    eviction_.examiner().take_back(page);
+  }
   InheritedPages& inherited = context_.table.inherited;
   const bool could_make_room =
       context_.fork == ForkStage::none && (!eviction_.is_stuck(now) || eviction_.short_of_replicas());

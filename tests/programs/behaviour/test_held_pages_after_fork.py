@@ -1,0 +1,190 @@
+"""A page that the kernel holds stays the program's after a fork, and all other pages can still leave."""
+
+import os
+import sys
+
+import pytest
+
+from local_cluster import execute
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(cache="64M", donor_size="1G")
+
+
+HELPERS = """
+import ctypes, mmap, os, random, signal, sys, time
+libc = ctypes.CDLL(None)
+def map_far(size, fill=None):
+    block = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+    start = ctypes.addressof(ctypes.c_char.from_buffer(block))
+    if fill is not None:
+        ctypes.memset(start, fill, size)
+    return block, start
+def frame_of(address):
+    with open("/proc/self/pagemap", "rb", buffering=0) as pagemap:
+        while (entry := int.from_bytes(os.pread(pagemap.fileno(), 8, address >> 9), "little")) >> 63 == 0:
+            ctypes.string_at(address, 1)  # It is away while it is tested.
+    return entry & (2**55 - 1)
+def hold(address):
+    ctypes.memset(address, 7, 1)
+    assert libc.vmsplice(os.pipe()[1], (ctypes.c_size_t * 2)(address, 4096), 1, 0) == 4096
+    return frame_of(address)
+def count_mapped(start, size):
+    mapped = (ctypes.c_ubyte * (size >> 12))()
+    assert libc.mincore(ctypes.c_void_p(start), size, mapped) == 0
+    return sum(mapped)
+def fork_stopped():
+    if (child := os.fork()) == 0:
+        libc.prctl(1, signal.SIGKILL)
+        os.kill(os.getpid(), signal.SIGSTOP)
+        os._exit(0)
+    os.waitpid(child, os.WUNTRACED)
+    return child
+def end(child):
+    os.kill(child, signal.SIGKILL)
+    os.waitpid(child, 0)
+other, _ = map_far(32 << 20)
+def press(rounds=2):
+    for _round in range(rounds):
+        for offset in random.sample(range(0, len(other), 4096), 4096) * 2:
+            other[offset] = 1
+def press_out(start, size, most):
+    while count_mapped(start, size) > most:
+        press(1)
+"""
+
+
+def python(script):
+    return [sys.executable, "-c", HELPERS + script]
+
+
+# A pipe stands for a direct read. The kernel cannot give a held page another frame, so only a loss changes that.
+HOLDER = """
+size = 2 << 20
+block, start = map_far(size, 7)
+held = range(start, start + size, 1 << 16)
+frames = [hold(page) for page in held]
+child = fork_stopped()
+{steps}
+print([frame_of(page) for page in held] == frames and block[:] == bytes([7]) * size)
+"""
+PROTECT = "assert libc.mprotect(ctypes.c_void_p(start), size, mmap.PROT_READ) == 0"
+PRESS_OUT = "press_out(start, size, 128)"
+
+
+@pytest.mark.parametrize("steps", [
+    "press()",
+    PROTECT,
+    f"end(child); {PRESS_OUT}",
+    f"end(child); {PROTECT}; {PRESS_OUT}",
+    f"press(); end(child); {PRESS_OUT}",
+    f"press(); end(fork_stopped()); end(child); {PRESS_OUT}",
+], ids=["beside the child", "protected beside it", "after it", "protected after it", "beside and after", "two forks"])
+def test_a_held_page_stays(cluster, steps):
+    assert cluster.run(python(HOLDER.format(steps=steps)), limit="8M", attach="at-once").stdout == "True\n"
+
+
+def test_in_a_child_that_has_forked_in_its_turn(cluster):
+    script = "if os.fork(): sys.exit(os.wait()[1])" + HOLDER.format(steps=f"press(); end(child); {PRESS_OUT}")
+    assert cluster.run(python(script), limit="16M", attach="at-once").stdout == "True\n"
+
+
+@pytest.mark.parametrize("before", ["pass", "press()"], ids=["at once", "after it was chosen"])
+def test_under_the_next_daemon(cluster, before):
+    steps = f"{before}; input('forked\\n'); press(); end(child); {PRESS_OUT}"
+    holder = cluster.start(python(HOLDER.format(steps=steps)), limit="8M", attach="at-once")
+    assert holder.stdout.readline() == "forked\n"
+    cluster.restart("host0")
+    print(file=holder.stdin, flush=True)
+    assert holder.stdout.readline() == "True\n"
+
+
+# Its whole quota is shared with a child that gives up nothing, and is over its headroom. Prints the pages that stay.
+BUSY_PARENT = """
+size = 24 << 20
+block, start = map_far(size, 7)
+child = fork_stopped()
+press(3)
+block[::4096] = bytes([8]) * (size >> 12)
+print(count_mapped(start, size) + count_mapped(_, len(other)))
+end(child)
+press_out(start, size, size >> 13)
+assert block[:] == (bytes([8]) + bytes([7]) * 4095) * (size >> 12)
+"""
+
+
+def test_a_parent_goes_on_beside_a_stopped_child_and_its_copies_count(cluster):
+    assert int(cluster.run(python(BUSY_PARENT), limit="32M", attach="at-once").stdout) <= (32 << 8)
+
+
+# Each worker forks a helper, and then has other work. So has the parent, which shares the same pages.
+WORKERS = """
+size = 8 << 20
+block, start = map_far(size, 7)
+for _worker in range(3):
+    if os.fork() == 0:
+        end(fork_stopped())
+        break
+press_out(start, size, size >> 14)
+assert block[:] == bytes([7]) * size
+try:
+    while True:
+        assert os.wait()[1] == 0
+except ChildProcessError:
+    print("left", flush=True)
+"""
+
+
+def test_what_workers_have_inherited_leaves_them_all(cluster):
+    assert cluster.run(python(WORKERS), limit="16M", attach="at-once").stdout == "left\n" * 4
+
+
+# Prints the most pages that it ever had.
+FORKER = """
+most = 0
+for _round in range(30):
+    child = fork_stopped()
+    for offset in random.sample(range(0, len(other), 4096), 1024):
+        other[offset] = 1
+    most = max(most, count_mapped(_, len(other)))
+    end(child)
+print(most)
+"""
+
+
+def test_one_child_after_another_keeps_no_more_than_one_does(cluster):
+    assert int(cluster.run(python(FORKER), limit="8M", attach="at-once").stdout) <= (20 << 8)
+
+
+MOVER = """
+size = 1 << 20
+block, start = map_far(size, 7)
+_, destination = map_far(size)
+frame = hold(start) if {held} else None
+child = fork_stopped()
+{steps}
+libc.mremap.restype = ctypes.c_long
+if libc.mremap(ctypes.c_void_p(start), size, size, 3, ctypes.c_void_p(destination)) != -1:
+    start = destination
+assert ctypes.string_at(start, size) == bytes([7]) * size
+print(frame_of(start) == frame if frame else start == destination, flush=True)
+os._exit(0)
+"""
+
+
+@pytest.mark.parametrize("held, steps", [
+    pytest.param(False, "", id="free beside the child"),
+    pytest.param(False, "press()", id="free and chosen beside it"),
+    pytest.param(False, "end(child)", id="free after it"),
+    pytest.param(True, "end(child)", id="held after it"),
+    pytest.param(True, "", id="held beside it",
+                 marks=pytest.mark.known_bug("mremap-after-fork-loses-a-read", shows="the page was left behind")),
+])
+def test_mremap_moves_free_pages_and_parts_none_from_its_holder(cluster, held, steps):
+    argv = python(MOVER.format(held=held, steps=steps))
+    assert execute(argv).stdout == "True\n"
+    assert cluster.run(argv, limit="8M", attach="at-once").stdout == "True\n", "the page was left behind"
