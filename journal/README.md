@@ -167,6 +167,8 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 
 | Entry | Decision |
 |---|---|
+| [containers](containers.md) | A container is paged by a wrapper around runc |
+| [unpaged-processes](unpaged-processes.md) | The host daemon looks for large processes that are not paged |
 | [live-settings](live-settings.md) | A change to a running host lasts until its setting is edited |
 | [operating](operating.md) | Commands ask every node themselves |
 | [unknown-nodes](unknown-nodes.md) | A command takes a node's silence for a no |

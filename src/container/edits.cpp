@@ -79,7 +79,7 @@ size_t start_of_command(const Words& arguments) {
   size_t start = 0;
   while (std::ranges::count(kInits, std::filesystem::path(arguments[start]).filename().native()) != 0) {
     const auto dashes =
-        std::find(arguments.begin() + static_cast<ptrdiff_t>(start), arguments.end() - 1, "--");
+        std::find(arguments.begin() + static_cast<std::ptrdiff_t>(start), arguments.end() - 1, "--");
     if (dashes == arguments.end() - 1) break;
     start = dashes - arguments.begin() + 1;
   }
@@ -145,7 +145,7 @@ Result<> add_paging(Json& config, const std::string& id, const Machine& machine)
   Json& process = config.at("process");
   auto arguments = process.at("args").get<Words>();
   if (arguments.empty()) return fail("the container has no command");
-  const auto command = arguments.begin() + static_cast<ptrdiff_t>(start_of_command(arguments));
+  const auto command = arguments.begin() + static_cast<std::ptrdiff_t>(start_of_command(arguments));
   const auto spec = cli::spec_from(*settings, *command);
   FARFENCE_TRY(spec);
   client::Invitation invitation;
@@ -171,7 +171,7 @@ void remove_paging(Json& config) {
   if (!run_of(config)) return;
   Json& arguments = config["process"]["args"];
   if (const auto launcher = std::find(arguments.begin(), arguments.end(), inside(kLauncher));
-      arguments.end() - launcher >= static_cast<ptrdiff_t>(kWordsToStart))
+      arguments.end() - launcher >= static_cast<std::ptrdiff_t>(kWordsToStart))
     arguments.erase(launcher, launcher + kWordsToStart);
   erase_from(config["process"]["env"], is_run_variable);
   erase_from(config["mounts"], is_own_mount);

@@ -102,7 +102,8 @@ Result<> prepare_exec(const RuncCall& call, std::vector<std::string>& words) {
   const fs::path path = call.option("process");
   if (path.empty()) {
     const std::vector<std::string> launcher = words_to_join();
-    words.insert(words.begin() + static_cast<ptrdiff_t>(call.after_id), launcher.begin(), launcher.end());
+    words.insert(words.begin() + static_cast<std::ptrdiff_t>(call.after_id), launcher.begin(),
+                 launcher.end());
     return {};
   }
   auto process = read_json(path);

@@ -54,7 +54,7 @@ RuncCall::RuncCall(const std::vector<std::string>& words) {
         options_[name] = words[++at];
       }
     } else if (command.empty()) {
-      global_options.assign(words.begin(), words.begin() + static_cast<ptrdiff_t>(at));
+      global_options.assign(words.begin(), words.begin() + static_cast<std::ptrdiff_t>(at));
       command = word;
     } else if (id.empty()) {
       id = word;
