@@ -35,5 +35,15 @@ A fix would have to keep mappings for the move, make it one call, or hold those 
 
 The loader's `mmap` could be made to wait, but its `mprotect`, which also splits mappings, is an inline call like any other.
 
+**A second attempt,** by another model, found that the third way need not involve the daemon, so a fix probably exists. It is not built.
+
+In a probe on Linux 7.3, a rival thread kept the process at the limit. The kernel's own `mremap` was refused 1,171 times, and kept its destination each time. So one call is safe, if far pages are given up only after it.
+
+1. The caller keeps the evictor from the destination, as `MappingChange` does for moves. That must cover drops and discards too.
+2. It makes the one call. If that fails, nothing has changed.
+3. It marks the pages foreign, lets the evictor go on, and discards them. The evictor passes over foreign pages in any order, so it does not matter what an old or restarted daemon believes.
+
+That adds a check to every eviction, and `cede` must then touch no mapping. A move that also grows needs another way to meet the kernel's other refusals first, since today's trial can move the source.
+
 **Tests.** `RefusedMremap.*` and `RefusedMmap.*`. Linux 6.12 was read, not run.
 The limit shows in `test_a_move_that_runs_out_of_mappings_keeps_its_destination`, in `tests/programs/behaviour/test_refused_layouts.py`, which is expected to fail.

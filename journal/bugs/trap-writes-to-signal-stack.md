@@ -17,6 +17,18 @@ signal stack is shared with another thread or has been reused. The kernel writes
 
 Only the first was built. It kept the reused stack whole, but all three of the tests' Go programs that start children then failed. Calls through libc or `syscall` raise no signal, and are safe.
 
+## A second attempt
+
+Another model doubted the last row: threads share their mappings, so another thread could serve most trapped calls. In a probe on Linux 7.3 one did, by `SECCOMP_RET_USER_NOTIF`, and no byte of the caller's signal stack changed. But it breaks more than it mends.
+
+| In the probe | So |
+|---|---|
+| A second filter with a listener got `EBUSY` | No program of a run could supervise its own calls, and no run could start under a runtime that does |
+| With the listener closed, the call failed with `ENOSYS` | The filter binds the whole run, so only the daemon could hold the listener. An inline `munmap` would fail while it restarts, unless every process kept a copy through `exec` |
+| A handled signal made the call fail with `EINTR` | No caller of `munmap` expects that. A flag can prevent it only once the supervisor has read the call |
+
+`fork`, `exec` and futex waits must run in the calling thread, so they would still trap.
+
 ## Why the fault is the program's
 
 POSIX gives the implementation the whole range of a signal stack for as long as it is enabled, whether or not the program handles anything. glibc uses that right too: since 2.34 the signal by which `setuid`
