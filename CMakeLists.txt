@@ -2,7 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 file(STRINGS src/base/release.h release REGEX "kRelease =")
 string(REGEX MATCH "[0-9.]+" release "${release}")
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS src/base/release.h)
-# Lines, for backtraces and profiles. Full debugging information takes a fifth longer, and six times the disk.
+# Lines, for backtraces and profiles. Full debugging information takes a fifth longer to compile.
 set(CMAKE_CXX_FLAGS_RELWITHDEBINFO "-O2 -g1 -DNDEBUG" CACHE STRING "The compiler's flags")
 project(farfence VERSION ${release} LANGUAGES C CXX)
 

@@ -182,7 +182,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 
 | Entry | Subject |
 |---|---|
-| [test-stages](test-stages.md) | The stages of `make test` |
+| [quick-builds](quick-builds.md) | A folder is compiled as one unit, caches outlive a checkout, and stages overlap |
 | [promise-tests](promise-tests.md) | Which test checks which promise |
 | [simulator](simulator.md), [simulator-coverage](simulator-coverage.md) | The simulator, what it found, and what it covers |
 | [testing-programs](testing-programs.md) | Each memory call meets pages in each state |

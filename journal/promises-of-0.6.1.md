@@ -27,7 +27,7 @@ That reading also showed two limits to be bugs, and both were then reproduced: [
 | Ten minutes need two domains, room and fast links | Deliberate: a copy needs a place and a link. Room that lay in the wrong domains is [restored](making-room.md) |
 | No room is kept for third copies or unheard donors, or in a donor's last 1/256 for rescues | Deliberate. Third copies now give way to second ones, but [not while their host is down](bugs/absent-host-keeps-its-third-copies.md), which is an open bug |
 | For damage, the ten minutes start when it is found | Deliberate, since a faster scrub would take the donor's memory bandwidth. That it [could stall](bugs/new-copies-trap-the-scrub.md) is fixed |
-| Some stalls pass a second | Restored for [a death during `fork`](bugs/resumed-fork-holds-writes.md). The others are [open bugs](../README.md#stalls-and-false-alarms) |
+| Some stalls pass a second | Restored for [a death during `fork`](bugs/resumed-fork-holds-writes.md). The others are [open bugs](../README.md#other-bugs) |
 | The p99 is 37-85 µs, and not 15 | Deliberate. Without RDMA, a bare miss [costs more than that](miss-timeline.md) |
 | Quotas "seldom" reverse, and jobs take turns | Restored to at most once a minute. [Turns](turns.md) are deliberate, but their reversals are an [open bug](bugs/quotas-reverse-often.md) |
 | A quota is a run's, and small, static and raw-mapped memory is local | Deliberate, so that forks multiply no quota and [scripts work](small-processes.md). A raw `mmap` is an [open bug](bugs/inline-mmap-silently-local.md) |
