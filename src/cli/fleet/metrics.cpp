@@ -145,7 +145,7 @@ void add_host(Exposition& out, const Json& host) {
       if (partition.contains("container")) {
         Labels place = own;
         for (const char* label : {"container", "pod"})
-          place[fmt::format("workload_{}", label)] = printable(partition.value(label, ""));
+          place[std::string("workload_") + label] = printable(partition.value(label, ""));
         out.add("partition_container_processes", "Paged processes in that container and pod.", place, 1);
       }
       out.add_miss_times(own, host.at("miss_bounds_seconds"), partition);
