@@ -39,7 +39,7 @@ So no session is ever judged again, and a service's read gained no check.
 | Claim | Now |
 |---|---|
 | To be a donor, to a host or a donor that calls it | It gets no session. That covers `out_of_step`, denials of pages, tables and lists, and a real donor's store identity at any address |
-| To be a donor, as a caller | Its heartbeats, surveys, offers and pulls are refused. It never enters a table, so no host waits for it before a verdict |
+| To be a donor, as a caller | Its heartbeats, surveys, offers and pulls of others' pages are refused. Refusing every pull was a mistake: a host pulls its own pages to prove a forgery, and such a read then waited for ever. It never enters a table, so no host waits for it before a verdict |
 | A donor's address, in a host's heartbeat | Donors call there a few times, and list only what answers with a key. Such hearsay could fill their table, and now gets half of it at most |
 | To be a seed that never answered | It still counts as silent, so a verdict waits. Seeds come only from settings and from admitted donors |
 | Another host's identity or incarnation, to a donor | Never possible: the handshake proves the key |
