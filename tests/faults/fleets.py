@@ -1,9 +1,10 @@
 """What donors hold, and whether work that moves copies between them comes to its end."""
 
+import json
 import math
 import time
 
-from local_cluster import SLOWNESS, MiB
+from local_cluster import SLOWNESS, MiB, wait_until
 from repair.test_room_for_repair import await_down
 
 FOUR_RACKS = {"donors": 12, "domains": "abcd" * 3}
@@ -35,6 +36,15 @@ def problems(rig):
 
 def await_memory(rig):
     rig.wait_for(lambda status: not any(donor.get("taking_memory", True) for donor in status["donors"]))
+
+
+def await_write_backs(rig, name, processes=1):
+    """Until the run has so many, and none has pages that must leave, or are on their way out."""
+    def have_ended():
+        fit = [each["resident_bytes"] <= each["quota_bytes"] for each in rig.partitions(name)]
+        return fit == [True] * processes and not json.loads(rig.cli("explain", name, "--json").stdout)["outbox_bytes"]
+
+    wait_until(have_ended, what="write-backs to end")
 
 
 def lose(rig, *donors, host="host0"):

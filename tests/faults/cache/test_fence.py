@@ -215,6 +215,7 @@ def test_a_service_does_not_pay_while_a_new_reservation_waits_for_a_job(make_rig
     assert_keeps(graph.mib, 16, seconds=1)
 
 
+@pytest.mark.timed
 def test_a_child_gets_a_frame_before_it_has_written_its_inheritance_back(make_rig):
     """The parent forks with its outbox full, on a link that takes over a second to empty it."""
     rig = make_rig(link="100Mbit")

@@ -13,6 +13,7 @@ import pytest
 
 from actors import Actor
 from cgroups import Cgroup, made_or_skipped
+from fleets import await_write_backs
 from local_cluster import MiB, wait_until
 from record import CLIENTS, PATIENCE
 
@@ -112,7 +113,7 @@ def start_paused(rig, statement):
 def test_status_is_not_ok_while_a_program_waits_for_a_cause_that_nothing_else_sees(rig, run_class, pool, waits_for):
     """If a batch program seems to scan, its faults move to the bulk pool, and nobody reads them."""
     recorder = rig.recorder(roles="w", run_class=run_class)
-    time.sleep(0.5)  # For its last write-backs.
+    await_write_backs(rig, recorder.name)
     with frozen(rig.pid("host0"), pool):
         recorder.do("work")
         what = await_long_wait_of(rig, recorder.process.pid)

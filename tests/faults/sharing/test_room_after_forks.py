@@ -5,7 +5,7 @@ import time
 import pytest
 
 from actors import BLOCK, FLUSH, Actor, Service, assert_no_stall, fill_donors
-from fleets import holds_within, loads
+from fleets import await_write_backs, holds_within, loads
 from local_cluster import MiB, wait_until
 
 
@@ -17,7 +17,7 @@ def test_all_the_room_of_a_busy_parents_child_is_counted(make_rig):
     rig = make_rig(donor_mib=4096, unbacked=True, link="100Mbit")
     for _ in range(3):
         parent = Actor(rig, "parent", f"fill 1600 {BLOCK // 3}; child", commit="touch", limit="2M")
-        time.sleep(1)  # For the child's pages to go out.
+        await_write_backs(rig, "parent", processes=2)
         assert holds_within(4, lambda: sum(loads(rig).values()) <= 2 * committed_mib(rig, "parent")), \
             "donors hold room for which nobody is charged"
         parent.kill()

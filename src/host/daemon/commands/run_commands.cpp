@@ -37,6 +37,7 @@ Json explain(const HostParts& host, const Run& run) {
   if (const uint64_t left = host.admission.left_to(run.record.owner, &run); !configured)
     answer["reservable_bytes"] =
         std::min(answer.value("reservable_bytes", left), left - std::min(left, headroom));
+  answer["outbox_bytes"] = run.cache->holding().in_outboxes * kPageBytes;
   answer["untuned_jvm"] = std::ranges::any_of(host.processes.census().living, [&](const auto& process) {
     return process->origin().run.get() == &run && is_untuned_jvm(process->pid());
   });
