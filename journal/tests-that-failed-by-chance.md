@@ -31,3 +31,68 @@ These were looped on two to eight cores, beside compilers or busy loops.
 - **The test of many pinned pages** failed 3 of 10 times, always because its program had not filled its memory in 60 s. That takes about 15 s of processor time, and the threads spent five times as long waiting for a core.
   The test now has a larger share of the cores. Side by side, once, it took 30 s with that and 40 s without.
 - **The test of `sort`** failed on Debian 13, whose `sort` takes a second buffer for a file of size zero. The test had it read `/proc/self/status`, and now reads that from outside.
+
+## Four failures on a busy guest with Linux 7.3
+
+These were traced on 32 vCPUs at a load of 30 to 160. Two were faults of the system.
+
+**`test_a_jobs_many_workers_stay_within_its_limit_and_headroom`** got `ENOMEM` from `fork`. That never came on free cores, but it did in 30 of 96 runs with eight fleets on three cores.
+
+Clones lie on their parent's donors, and a fork made room only by moving its parent's own copies. So 50 forks in a second could fill two of three donors before the balancer's next round.
+At the refusals, those two held 75 or 76 extents of 76, and the third 25 to 49. Three seconds later the same fork was granted.
+
+A fork that finds no plan now asks the balancer to spread the room, as a first write does, and waits for its usual four seconds. The same loop then failed 0 of 96 times.
+It asks for a level halfway between the mean and its ceiling. With the ceiling itself, a donor that is just full would give up one copy a second. A fleet that lacks twice the fork's room is refused at once, as before.
+Larger donors would have steadied the test too, and left users with the refusal.
+
+Our first test of this passed without the fix: moving the parent's own copies frees enough for one more fork. `test_forks_wait_for_other_copies_to_move_if_only_one_donor_has_room` asks for four. It failed 16 of 16 times before, and 0 of 24 after.
+
+**`test_stalling_donors`** pauses every donor, and waits for `explain` to blame one. Its program writes, so a pause finds it waiting either for a page or for a free frame.
+In the second case the whole pause counted as a wait for a frame, and the advice was to reserve more. Over 24 runs, 106 of 130 verdicts were that one. We did not see it last the whole minute here.
+
+The outbox now notes the spell from the sending of a page that times out until any is stored. The part of a wait for a frame that falls in it [goes to that donor](waits.md). All 24 runs then had the right verdict at their first.
+
+**`Heap.TrimmingHarmsNoBlock…` and `test_own_allocator`** make 35,000 to 110,000 faults, and write back 15,000 to 58,000 pages. We sampled their threads' stacks, and ran them in turn with `mbind` made to do nothing, which is unsafe.
+
+| Two runs each | With `mbind` | Without |
+|---|--:|--:|
+| The trimming case, s | 7.7, 9.3 | 4.3, 3.5 |
+| The allocator's cases under jemalloc, s | 14.0, 13.8 | 10.2, 9.0 |
+| Evictor's threads that are inside `mbind`, on average | 0.67-0.76 | |
+| Program's threads that wait for a frame | 0.36-0.53 | 0.08-0.13 |
+
+So the [test for held pages](held-pages.md) is half of the first and a third of the second. Every such call takes one lock of the whole machine: eight trimming cases at once took 13 s each, against 7 alone.
+The longest that we saw was 25 s, so the overrun of 60 s was not repeated, and the rest of its cause is not known. Until that test is cheaper, these cases are `timed`.
+
+## A floor of zero
+
+`test_a_full_host_reports_each_phase_against_its_floor` failed once, with a floor of 0 for a hinted miss. By reading, that is what a turn of 200 ms gives if no miss ends in it. A turn now lasts until one has. The failure was not repeated.
+
+## Which tests get cores of their own
+
+A test is `timed` if it holds a wait to a few times its usual length, judges a rate or a share of time, or must act before one of the product's deadlines.
+An expected failure that depends on timing is not, since slowness cannot fail it. Nor are the three that wait out the host's 37 s, which are idle, and were measured above.
+
+To check the choice, we ran the fault tests once at a load of 70 to 140, and logged how much of its limit each wait used. Guests' tests, upgrades and the 48 steady programs were left out.
+Apart from those 37 s, no wait of a test that is not timed used over half. The only failures came from a real regression, a reader of forged pages that hung.
+
+## Sleeps in set-ups
+
+Most sleeps are the length of a fault or a workload, outlast one of the product's timers, or show that nothing happens. They stay. These stood for a state:
+
+| It slept for | It now waits for |
+|---|---|
+| The daemon's next look at cgroups | `cgroup_surveys` in status to rise twice |
+| Write-backs to end | `outbox_bytes` in `explain` to be 0, with each process within its quota |
+| Discards to be noted | `written_bytes` to fall |
+| Donors to meet each other | Their files of members |
+| A heartbeat | The donor's `seconds_since_heard` |
+| Syncs to end | `syncs_pending` to be 0. In the one run that we timed, the old second was too short for that |
+| Moves to end | Donors to hold just twice what the host has committed |
+| Forks to get going | The program's answers, or ended children in status |
+| A program to block | What `/proc` shows of it |
+| A line in the log | That line, which must bear the same time as before |
+
+If one of these was too short, its test mostly passed without testing anything. So the change makes them surer more than it makes them steadier.
+
+Four sleeps give the cache's controller time to settle, or a job time to fall idle. They stay, since the controller has no such state to report.

@@ -10,7 +10,7 @@ A service had a query p99 of 31 ms while `top` showed 77 µs. The daemon timed a
 |---|---|---|
 | A spinning thread's, for a worker | Its counter's sample now bears the kernel's time. The oldest unread one counts, since an unanswered thread faults again | |
 | A sleeping thread's, for a worker | Every 19 ms a thread counts the unread reports. By Little's law their mean number is the waiting done each second | A report of userfaultfd bears no time. A counter for every thread would take a descriptor and a mapping each. The pool's own queue shows one turn's wait, and not the backlog in the kernel |
-| For a frame | From the reading of the report until it is served | |
+| For a frame | From the reading of the report until it is served. Any part in which write-backs had timed out, and none was stored, goes to the donor that left them unanswered | |
 | For the link | Reads now bear the stamps that bulk traffic had, so the donor's time cancels out with no common clock | Heartbeats come every 2 s, and their round trip ignores outliers on purpose |
 | A reply's, for a worker | The kernel's time of arrival | |
 | For a donor | The rest. It goes to the donor that was asked first, so a hedge blames the slow one | |
