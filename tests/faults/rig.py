@@ -359,6 +359,11 @@ class Rig(Cluster):
         began = time.monotonic()
         wait_until(lambda: heard_at() > began, what=f"a heartbeat from {host} to {donor}")
 
+    def await_cgroup_survey(self):
+        """Until host0 has looked at its programs' cgroups from now on. One survey may be under way."""
+        goal = self.report_of("host0")["cgroup_surveys"] + 2
+        wait_until(lambda: self.report_of("host0")["cgroup_surveys"] >= goal, what="a survey of the cgroups")
+
     def outlast_grace(self):
         time.sleep(GRACE + 1)
 

@@ -208,7 +208,8 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                         cache,     runs,
                         admission, processes,
                         caller,    sampler,
-                        waits,     stalls};
+                        waits,     stalls,
+                        cgroups};
   require((*operators_port)
               ->serve(options.cluster_keys, state.identity_key(), options.operators_file,
                       std::bind_front(answer_command, parts)));

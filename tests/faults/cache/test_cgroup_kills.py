@@ -3,7 +3,6 @@
 import errno
 import os
 import signal
-import time
 from pathlib import Path
 
 import pytest
@@ -35,7 +34,7 @@ def assert_no_kill(cgroup, actor, script, seconds=0, refusal=None):
 def test_a_program_whose_first_thread_has_ended(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="256M"), make_cgroup(96)
     job = Actor(rig, "job", "fill 16", "end-first-thread", cgroup=cgroup)
-    time.sleep(1.5)  # The daemon looks at each process's cgroups once a second.
+    rig.await_cgroup_survey()
     assert_no_kill(cgroup, job, "repeat 32; fill 4; sleep 50000")
 
 
@@ -51,7 +50,7 @@ def test_a_program_that_forks_just_after_it_has_grown(make_cgroup, make_rig):
     for _ in range(3):
         cgroup = make_cgroup(170)
         job = Actor(rig, "job", "map 120", cgroup=cgroup)
-        time.sleep(1.5)
+        rig.await_cgroup_survey()
         job.do("write", "child")
         assert_no_kill(cgroup, job, "write")
 
@@ -133,7 +132,7 @@ def test_two_services_that_take_snapshots_at_once(make_cgroup, make_rig):
         one, other = (Service(rig, name, "fill 70", "thread; repeat; write", cgroup=cgroup) for name in "ab")
         for service in one, other:
             assert_comes_to(service.mib, 70)
-        time.sleep(1)  # For the daemon to see what the cgroup has to spare.
+        rig.await_cgroup_survey()
         one.tell("child")
         assert_no_kill(cgroup, other, "child", seconds=2, refusal="ENOMEM")
         one.kill()

@@ -1,7 +1,5 @@
 """Runs that share a memory cgroup keep what they were granted there, and take no more than they use."""
 
-import time
-
 import pytest
 
 from actors import ACTOR, Actor, Service
@@ -22,7 +20,7 @@ def test_status_shows_a_reservation_that_no_longer_fits_beside_another(make_cgro
     rig, cgroup = make_rig(cache="384M"), make_cgroup(256)
     services = [Actor(rig, name, "pid", cgroup=cgroup, reserve="80M") for name in "ab"]
     cgroup.limit(128)
-    time.sleep(1.5)  # For the daemon to see the new limit.
+    rig.await_cgroup_survey()
     for service in services:
         service.tell("map 81; thread; repeat; write-any 0 64; sleep 1000")
     assert holds_within(5, lambda: "RESERVATION_SHORT" in problems(rig)), "one is short, but status does not say so"

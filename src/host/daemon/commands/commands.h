@@ -18,6 +18,7 @@ class Admission;
 class AttachWaits;
 class Cache;
 class Fleet;
+class MemoryCgroups;
 class Processes;
 class Runs;
 class Sampler;
@@ -38,6 +39,7 @@ struct HostParts {
   const Sampler& sampler;
   const AttachWaits& attach_waits;
   const StallWatch& stalls;
+  const MemoryCgroups& cgroups;
 };
 
 admin::Json answer_command(const HostParts& host, const admin::Json& request);

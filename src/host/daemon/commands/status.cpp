@@ -10,6 +10,7 @@
 #include "host/daemon/commands/risks.h"
 #include "host/daemon/door/attach_waits.h"
 #include "host/daemon/host_daemon.h"
+#include "host/daemon/processes/memory_cgroups.h"
 #include "host/daemon/processes/processes.h"
 #include "host/daemon/sampler/sampler.h"
 #include "host/daemon/stalls/stall_watch.h"
@@ -216,6 +217,7 @@ void add_runs(Json& status, const HostParts& host) {
   status.update(describe(host.attach_waits.longest(), clock_now()));
   status.update(describe(host.runs.refusals(), clock_now()));
   status.update(describe(host.runs.losses().read(), clock_now()));
+  status["cgroup_surveys"] = host.cgroups.surveys();
   status["runs_in_hidden_cgroups"] = Json::array();
   status["run_names"] = Json::array();
   status["unpaged"] = Json::array();

@@ -215,6 +215,7 @@ Instant MemoryCgroups::tick(const std::function<std::vector<Tenant>()>& list_ten
   if (has_any_growing_moved() || now >= next_survey_) {
     next_survey_ = now + kSurveyEvery;
     survey(list_tenants());
+    ++surveys_;
   }
   const std::lock_guard lock(mutex_);
   if (now >= next_look_) confine_runs(now);

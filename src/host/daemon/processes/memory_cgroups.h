@@ -5,6 +5,7 @@
 // at them, and settles their accounts. cgroup_plan.h has the sums.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -42,6 +43,8 @@ class MemoryCgroups {
   // Follows limits, memberships and local memory as they change, once every process has been taken over.
   // Returns when to call again.
   Instant tick(const std::function<std::vector<Tenant>()>& list_tenants, Instant now);
+  // How often it has read all of those afresh. Never waits.
+  [[nodiscard]] uint64_t surveys() const { return surveys_; }
 
  private:
   // A run that is wholly in a cgroup, or one process of a run that is not.
@@ -84,6 +87,7 @@ class MemoryCgroups {
   void confine_runs(Instant now);
 
   const std::function<void()> wake_;
+  std::atomic<uint64_t> surveys_ = 0;
   std::mutex growing_mutex_;  // Faults take this one.
   std::set<int> growing_;     // Since the last tick.
 
