@@ -21,6 +21,7 @@ TEST(LookInto, GoesPastStuckProcessesAndLeavesThemAloneUntilTheyMove) {
   EXPECT_EQ(Lookers::common().look_into({1, 2, 3, 4, 5}, square), odd);
   EXPECT_EQ(Lookers::common().look_into({1, 2, 3, 4, 5}, square), odd);
   EXPECT_EQ(*stuck_looks, 2);
+  EXPECT_EQ(Lookers().look_into({2}, std::negate()).size(), 1) << "each set has its own stuck processes";
   release.set_value();
   while (Lookers::common().look_into({2, 4}, square).size() != 2) std::this_thread::yield();
 }

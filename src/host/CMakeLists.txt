@@ -35,8 +35,11 @@ add_library(farfence_pager STATIC
   paging/fetching/delivery.cpp
   paging/fetching/faults.cpp
   paging/fetching/first_writes.cpp
+  paging/fetching/frame_finder.cpp
   paging/fetching/frame_queue.cpp
   paging/fetching/loader.cpp
+  paging/fetching/plain_faults.cpp
+  paging/fetching/plain_loader.cpp
   paging/fetching/read_ahead_queue.cpp
   paging/fetching/prefetch.cpp
   paging/fetching/read_back.cpp
@@ -45,6 +48,13 @@ add_library(farfence_pager STATIC
   paging/page_table.cpp
   paging/parents_copies.cpp
   paging/partition.cpp
+  paging/partition/core.cpp
+  paging/partition/fork_watch.cpp
+  paging/partition/lost_pages.cpp
+  paging/partition/report.cpp
+  paging/partition/serving.cpp
+  paging/partition/start.cpp
+  paging/partition/upkeep.cpp
   paging/room/charge.cpp
   paging/room/write_room.cpp
   pools/pool.cpp
@@ -108,9 +118,9 @@ add_library(farfence_host STATIC
   daemon/processes/memory_cgroups.cpp
   daemon/processes/namesakes.cpp
   daemon/processes/without_evictor.cpp
-  daemon/processes/processes.cpp
-  daemon/processes/processes_children.cpp
-  daemon/processes/processes_restore.cpp
+  daemon/processes/process_table.cpp
+  daemon/processes/process_table_children.cpp
+  daemon/processes/process_table_restore.cpp
   daemon/processes/recorded_runs.cpp
   daemon/processes/run_members.cpp
   daemon/processes/run_rooms.cpp

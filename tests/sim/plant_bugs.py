@@ -23,7 +23,7 @@ class Edit:
 
 OUTBOX = "src/host/paging/evicting/outbox.cpp"
 DROPS = "src/host/paging/calls/drops.cpp"
-LOADER = "src/host/paging/fetching/loader.cpp"
+LOADER = "src/host/paging/fetching/plain_loader.cpp"
 CLEARING = "src/host/replicas/clearing.cpp"
 BUGS = {
     "free a frame after one acknowledgement": [
@@ -48,7 +48,7 @@ BUGS = {
         Edit("src/host/replicas/commitment.cpp", "!map_.write_targets(extent).empty()", "!map_.copies(extent).empty()"),
     ],
     "zeros are mapped writable before they have room": [
-        Edit("src/host/paging/context.h", "is_writable(page) && committed(page)", "is_writable(page)"),
+        Edit("src/host/paging/plain_context.h", "is_writable(page) && committed(page)", "is_writable(page)"),
     ],
     "a page that its process discarded keeps its version": [
         Edit(DROPS, "table_.set_version(page, 0);", ""),
@@ -90,19 +90,19 @@ BUGS = {
              "wire::is_rescue(found.copy)"),
     ],
     "the daemon serves a write that the process holds": [
-        Edit("src/host/paging/fetching/faults.cpp", "if (leave_to_process(fault)) return true;", ""),
+        Edit("src/host/paging/fetching/faults.cpp", "else if (leave_to_process(fault)) {", "else if (false) {"),
     ],
     "a parent's pages become dirty before its child has adopted them": [
         Edit("src/channel/channel.h", "(forking || ", "(false || "),
     ],
     "a parent's dirty pages leave before its child has adopted them": [
-        Edit("src/host/paging/calls/calls.cpp", "context_.channel.holds.forking;", "false;"),
+        Edit("src/host/paging/calls/calls.cpp", "  context_.channel.holds.forking;", "false;"),
     ],
     "a child's versions do not follow its parent's while they are copied": [
         Edit("src/host/paging/page_table.cpp", "if (page >= copied_) return;", "if (true) return;"),
     ],
     "a new daemon takes a page that is shown from the outbox for clean": [
-        Edit("src/host/paging/partition.cpp", "if (!dirty) return outbox_.show(page);", ""),
+        Edit("src/host/paging/partition/start.cpp", "if (!dirty) return core.outbox.show(page);", ""),
     ],
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "host/fleet/wants.h"
 #include "sim/model/program.h"
 
 namespace farfence::sim {

@@ -1,5 +1,6 @@
 #include "sim/scenario.h"
 
+#include "host/paging/room/write_room.h"
 #include "sim/double_deaths.h"
 #include "sim/families.h"
 #include "sim/forgery.h"

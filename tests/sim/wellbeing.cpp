@@ -2,6 +2,9 @@
 
 #include <numeric>
 
+#include "host/fleet/repair_throttle.h"
+#include "host/fleet/wants.h"
+
 namespace farfence::sim {
 namespace {
 

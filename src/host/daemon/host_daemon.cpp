@@ -19,6 +19,7 @@
 #include "host/daemon/door/door.h"
 #include "host/daemon/operators_port.h"
 #include "host/daemon/processes/other_releases.h"
+#include "host/daemon/processes/process_table.h"
 #include "host/daemon/processes/unpaged_watch.h"
 #include "host/daemon/sampler/owners.h"
 #include "host/daemon/stalls/lock_holders.h"
@@ -82,7 +83,7 @@ void outlast_programs(const Runs& runs) {
 
 // If the machine is shutting down, no later daemon will free the pages of the processes that have ended.
 // While others live, one is expected, and should not be kept waiting.
-void leave_donors(const Processes& processes, Fleet& fleet) {
+void leave_donors(const ProcessTable& processes, Fleet& fleet) {
   const Instant last_moment = clock_now() + 10s;
   wait_until(1ms, [&] { return !processes.has_ends_to_tend() || clock_now() >= last_moment; });
   fleet.begin_leaving();
@@ -154,7 +155,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
     link.set_marks_work(work);
     batch_upkeep.set_marks_work(work);
   });
-  Processes processes(state, runs, fleet, link, **threads);
+  ProcessTable processes(state, runs, fleet, link, **threads);
   Bell cgroups_bell;
   MemoryCgroups cgroups([&] { cgroups_bell.ring(); });
   cache.report_growth_to([&](int pid) { cgroups.note_growth(pid); });

@@ -7,6 +7,7 @@
 #include "host/cache/frame_account.h"
 #include "host/paging/process.h"
 #include "host/paging/sparse_pages.h"
+#include "host/replicas/replicas.h"
 
 namespace farfence::host {
 

@@ -9,7 +9,8 @@
 #include "base/result.h"
 #include "host/paging/inherited_pages.h"
 #include "host/paging/process.h"
-#include "host/replicas/repair.h"
+#include "host/replicas/replicas.h"
+#include "host/replicas/stored_pages.h"
 
 namespace farfence::host {
 

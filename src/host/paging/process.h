@@ -2,12 +2,13 @@
 // simulator with a model.
 #pragma once
 
-#include <memory>
+#include <span>
 #include <string_view>
 #include <vector>
 
 #include "base/result.h"
-#include "host/replicas/replicas.h"
+#include "base/time.h"
+#include "channel/channel.h"
 
 namespace farfence::host {
 
@@ -71,10 +72,7 @@ class AddressSpace {
   virtual void wake(PageRange pages) = 0;
 };
 
-struct ChildRecord {
-  std::unique_ptr<Replicas> replicas;  // Empty.
-  uint64_t ticket = 0;                 // For the child to adopt it with.
-};
+struct ChildRecord;
 
 // Everything else. No call blocks.
 class Surroundings {

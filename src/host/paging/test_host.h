@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "host/paging/partition.h"
+#include "host/paging/partition/core.h"
 
 namespace farfence::host {
 

@@ -39,4 +39,9 @@ struct Replicas {
   Grants grants;
 };
 
+struct ChildRecord {
+  std::unique_ptr<Replicas> replicas;  // Empty.
+  uint64_t ticket = 0;                 // For the child to adopt it with.
+};
+
 }  // namespace farfence::host

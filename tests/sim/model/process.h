@@ -4,6 +4,9 @@
 #include <bitset>
 #include <string>
 
+#include "channel/attach.h"
+#include "host/paging/run_terms.h"
+#include "host/replicas/replicas.h"
 #include "sim/engine/stage.h"
 #include "sim/model/memory.h"
 

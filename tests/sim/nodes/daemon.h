@@ -3,6 +3,9 @@
 
 #include <list>
 
+#include "host/cache/cache.h"
+#include "host/link/link_scheduler.h"
+#include "host/paging/calls/inheritance.h"
 #include "sim/model/process.h"
 #include "sim/nodes/workers.h"
 

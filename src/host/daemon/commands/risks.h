@@ -6,7 +6,7 @@
 
 #include "host/daemon/commands/commands.h"
 #include "host/fleet/fleet.h"
-#include "host/paging/partition.h"
+#include "host/paging/partition/report.h"
 
 namespace farfence::host {
 

@@ -7,6 +7,7 @@
 
 #include "base/running_clock.h"
 #include "host/daemon/door/handshake.h"
+#include "host/state/remains.h"
 
 namespace farfence::host {
 

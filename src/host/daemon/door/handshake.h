@@ -5,6 +5,7 @@
 #include "host/daemon/door/attach_waits.h"
 #include "host/daemon/door/connection.h"
 #include "host/daemon/processes/admission.h"
+#include "host/daemon/processes/heir.h"
 #include "host/daemon/processes/memory_cgroups.h"
 #include "host/daemon/processes/processes.h"
 
@@ -40,7 +41,7 @@ class Handshake {
     ClientLink link;
   };
   using Child = std::shared_ptr<ServedProcess>;
-  using Inheritor = std::unique_ptr<Processes::Heir>;
+  using Inheritor = std::unique_ptr<Heir>;
   struct Readiness {
     channel::Ready ready;
     Fd userfaultfd;

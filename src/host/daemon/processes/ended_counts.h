@@ -6,7 +6,7 @@
 #include <string>
 
 #include "host/daemon/processes/runs.h"
-#include "host/paging/partition.h"
+#include "host/paging/partition/report.h"
 
 namespace farfence::host {
 

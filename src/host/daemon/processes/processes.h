@@ -1,147 +1,53 @@
 #pragma once
 
-#include <condition_variable>
-#include <functional>
-#include <map>
+#include <absl/functional/function_ref.h>
 
-#include "host/daemon/premade.h"
+#include <memory>
+#include <vector>
+
 #include "host/daemon/processes/ended_counts.h"
-#include "host/daemon/processes/recorded_runs.h"
-#include "host/daemon/processes/served_process.h"
-#include "host/daemon/processes/tender.h"
-#include "host/state/state_dir.h"
+#include "host/daemon/processes/runs.h"
 
 namespace farfence::host {
 
-// Every process on the host, from its attachment or birth to its end. Safe for any thread.
-// Starting and ending a partition can take milliseconds, so neither is done under the lock.
-class Processes final : public RunProcesses, private Nursery {
+class ServedProcess;
+struct ClientLink;
+struct Heir;
+struct Task;
+
+// Every process on the host, from its attachment or birth to its end, as the door, commands and watches see
+// them. Safe for any thread. ProcessTable has the rest.
+class Processes : public RunProcesses {
  public:
-  Processes(const StateDir& state, Runs& runs, Fleet& fleet, LinkScheduler& link, PoolThreads& threads);
-  ~Processes() override;
-
-  // Takes over the runs and processes that the last daemon served, and tells of each process just before it
-  // runs again, from any thread. It fails only for what would keep it from serving any. A process that is
-  // stuck is listed from then on, and served once it can be.
-  Result<> restore(std::vector<RecordedRun> recorded,
-                   const std::function<void(int pid, const std::shared_ptr<Run>&)>& before_taking_over);
-
-  Result<> hold_run(int pid, std::shared_ptr<Run> run) override;
-  [[nodiscard]] std::vector<int> pids_of(const Run& run) const override;
-  Result<std::shared_ptr<ServedProcess>> start_new(std::shared_ptr<Run> run, Fd userfaultfd, ClientLink link,
-                                                   uint64_t arena_address, int pid);
+  virtual Result<std::shared_ptr<ServedProcess>> start_new(std::shared_ptr<Run> run, Fd userfaultfd,
+                                                           ClientLink link, uint64_t arena_address,
+                                                           int pid) = 0;
   // Waits a little for the parent's daemon thread to report the fork. Null if there is no such child.
-  std::shared_ptr<ServedProcess> claim_child(uint64_t ticket);
-  // A child that was forked before its parent's present snapshot. Its copies are released unless it is born.
-  struct Heir {
-    Heir(Birth its_birth, uint64_t address) : birth(std::move(its_birth)), arena_address(address) {}
-    Heir(const Heir&) = delete;
-    ~Heir();
-
-    Birth birth;
-    uint64_t arena_address;
-  };
+  virtual std::shared_ptr<ServedProcess> claim_child(uint64_t ticket) = 0;
   // Null if no snapshot has that ticket.
-  std::unique_ptr<Heir> find_heir(uint64_t ticket) const;
+  virtual std::unique_ptr<Heir> find_heir(uint64_t ticket) const = 0;
   // Once it has an arena, with only the inheritance's pages in it. It can then be claimed.
-  void welcome(Heir& heir) { on_birth(std::move(heir.birth)); }
+  virtual void welcome(Heir& heir) = 0;
   // From here on the partition outlives the daemon, and ends with the evictor.
-  Result<> enrol(const std::shared_ptr<ServedProcess>& process, int pid, Task evictor,
-                 const channel::Ready& ready);
+  virtual Result<> enrol(const std::shared_ptr<ServedProcess>& process, int pid, Task evictor,
+                         const channel::Ready& ready) = 0;
 
-  Result<ClientLink> new_link() { return links_.take(); }
+  virtual Result<ClientLink> new_link() = 0;
   // Makes what the next processes will need. For a thread that nobody waits for.
-  void premake();
+  virtual void premake() = 0;
 
-  // Starts children and ends partitions, until `meanwhile` returns.
-  void tend(const std::function<void()>& meanwhile);
-  // Before the daemon ends, and while it still tends. Lets no further fork begin, and gives those under way a
-  // second to return. A child that it left half made would need a second snapshot.
-  void finish_forks();
-  [[nodiscard]] bool has_ends_to_tend() const override;
-
-  void on_fleet_change();
-  [[nodiscard]] std::vector<std::shared_ptr<ServedProcess>> list() const;
+  [[nodiscard]] virtual std::vector<std::shared_ptr<ServedProcess>> list() const = 0;
   // For brief and frequent looks. Unlike a list, they keep no ended process's room from being freed unseen.
-  void look_at_each(const auto& look) {
-    const std::lock_guard lock(looking_);
-    for (const auto& process : list()) look(*process);
-  }
-  [[nodiscard]] const Runs& runs() const { return runs_; }
+  virtual void look_at_each(absl::FunctionRef<void(ServedProcess&)> look) = 0;
+  [[nodiscard]] virtual const Runs& runs() const = 0;
   // That list, and the counts of all that have left it, at one instant.
   struct Census {
     std::vector<std::shared_ptr<ServedProcess>> living;
     EndedCounts::ByName ended;
   };
-  [[nodiscard]] Census census() const;
+  [[nodiscard]] virtual Census census() const = 0;
   // The children of fork that have yet to adopt their partitions. The list above leaves them out.
-  [[nodiscard]] std::vector<std::shared_ptr<ServedProcess>> newborn() const;
-
- private:
-  struct Child {
-    std::optional<Birth> birth;
-    std::shared_ptr<ServedProcess> process;
-    const Run* run = nullptr;  // From its birth on, as is the tender.
-    Tender* tender = nullptr;
-  };
-  // What ends when a pidfd becomes readable.
-  struct Watched {
-    Fd pidfd;
-    std::shared_ptr<Run> run;  // Which `holder` holds.
-    ProcessId holder;
-    std::shared_ptr<ServedProcess> process;
-  };
-  struct Survivor {
-    RecordFile record;
-    Task evictor;
-    std::shared_ptr<Run> run;
-
-    [[nodiscard]] const PartitionRecord& partition() const { return *record.mapping.as<PartitionRecord>(); }
-  };
-
-  Result<ChildRecord> expect_child() override;
-  void stop_expecting_child(uint64_t ticket) override;
-  void on_birth(Birth birth) override;
-  [[nodiscard]] bool is_stopping() const override { return stopping_; }
-
-  Result<std::unique_ptr<Replicas>> new_replicas() const;
-  Result<std::vector<Survivor>> find_survivors();
-  Result<> reopen_runs(std::vector<RecordedRun> recorded, std::span<Survivor> survivors);
-  // Returns the step from which it is served. That is empty if it has been given up.
-  Result<std::function<void()>> take_over(Survivor survivor, const std::function<void()>& before_joining);
-  void bury(Replicas& replicas) const;
-  Result<> hold_run(Task process, std::shared_ptr<Run> run);
-  Result<> watch(Watched watched);
-  [[nodiscard]] std::vector<std::shared_ptr<ServedProcess>> living() const;  // Needs the lock.
-  void on_ended(int pidfd);
-  void end(ServedProcess& process) const;
-  Tender& tender_of(const Run& run) { return run.terms.latency_class ? services_tender_ : batch_tender_; }
-  void tend_birth(uint64_t ticket);
-  void drop_child(uint64_t ticket);
-  Result<std::shared_ptr<ServedProcess>> start_child(Birth birth);
-
-  const StateDir& state_;
-  Runs& runs_;
-  UnservedArenas unserved_;
-  HostServices services_;
-  Premade<ClientLink> links_{[this] { return ClientLink::create(state_.channel_name()); }};
-  Premade<std::unique_ptr<Replicas>> replicas_{[this] { return new_replicas(); }};
-  // One chore can take long, and batch work makes most of them.
-  Tender services_tender_;
-  Tender batch_tender_;
-  std::atomic<bool> restoring_ = true;
-  std::atomic<bool> stopping_ = false;
-  std::atomic<size_t> forks_under_way_ = 0;
-
-  std::mutex looking_;
-  mutable std::mutex mutex_;
-  std::condition_variable child_started_;
-  std::map<uint64_t, Child> children_;  // By ticket.
-  // Started, and not enrolled. Whoever has claimed one owns it.
-  std::vector<std::weak_ptr<ServedProcess>> newborn_;
-  std::map<int, Watched> watched_;  // By descriptor.
-  EndedCounts ended_counts_;
-  std::jthread evictor_search_;  // Reading another process's /proc can block.
+  [[nodiscard]] virtual std::vector<std::shared_ptr<ServedProcess>> newborn() const = 0;
 };
 
 }  // namespace farfence::host

@@ -10,6 +10,7 @@
 #include "host/daemon/processes/client.h"
 #include "host/daemon/processes/runs.h"
 #include "host/daemon/processes/unserved_arenas.h"
+#include "host/paging/calls/inheritance.h"
 
 namespace farfence::host {
 

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/proc_files.h"
+#include "host/daemon/processes/served_process.h"
 #include "host/daemon/sampler/readings.h"
 
 namespace farfence::host {

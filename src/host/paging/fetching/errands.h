@@ -9,7 +9,7 @@ namespace farfence::host {
 // The system calls that serving some faults has left a worker with. It makes them outside the gate and the
 // lock.
 struct Errands {
-  explicit Errands(Context& context) : reads(context), writes(context) {}
+  explicit Errands(PlainContext& context) : reads(context), writes(context) {}
 
   Reads reads;
   Delivery zeros;

@@ -11,19 +11,9 @@ namespace {
 
 using Stop = AddressSpace::Stop;
 
-constexpr uint64_t kOverdraftStep = 32;
-// While writes cannot be made safe, this many frames stay clean or free, so that reads go on.
-constexpr uint64_t kFramesLeftForReads = 48;
-// No page can leave during a fork, and the thread that forks may itself need one.
-constexpr uint64_t kForkOverdraft = 4096;
-// Write-backs stall for less than this on a busy machine, or until a failed donor has been replaced.
-constexpr Duration kLongStarvation = 500ms;
 // On a slow link, the frames that a shrinking process has forfeited take seconds to come free. Only a
 // reservation is worth that wait.
 constexpr Duration kPatienceWithForfeits = 200ms;
-constexpr Duration kStopAfter = 2s;
-// Each such wait ends with one step of overdraft, so a pass over the pinned pages takes little of it.
-constexpr Duration kPatienceWithPins = 50ms;
 // By then a thread that does need the page has stopped spinning, and faults in earnest.
 constexpr Duration kLifeOfGuess = 1ms;
 constexpr Duration kPatienceWithFork = 20ms;  // Writes that pass it come no faster, since no page can leave.
@@ -33,56 +23,22 @@ constexpr Duration kPatienceWithFork = 20ms;  // Writes that pass it come no fas
 bool may_pass_fork(const Context& context, const Fault& fault) {
   return (fault.write || fault.protection) && context.fork == ForkStage::frozen &&
          context.channel.holds.fork_yields &&
-         context.table.held() < context.frames.allowance() + kForkOverdraft / 2;
+         context.table.held() < context.frames.allowance() + FrameFinder::kForkOverdraft / 2;
 }
 
 }  // namespace
 
-void Faults::serve_plain(FaultList& faults, Errands& errands, Instant now) {
-  const auto served = [&](const Fault& report) {
-    const std::optional<Fault> fault = make_sense_of(report);
-    return !fault || (try_plain(*fault, errands, now) && count_kept(*fault, {}, now));
-  };
-  faults.erase(std::ranges::remove_if(faults, served).begin(), faults.end());
-}
-
-// A fault is kept for want of a free frame, or while eviction has its page or the lock.
-bool Faults::count_kept(const Fault& served, const WriteStall& stall, Instant now) {
-  context_.run.waits.add_frame_wait(now - served.kept_until(now), now, stall);
-  return true;
-}
-
-bool Faults::try_plain(const Fault& fault, Errands& errands, Instant now) {
-  const Page page = fault.page;
-  const bool write = fault.write || fault.protection;
-  // A hold outlasts the change of a `foreign` bit, so it is looked at first.
-  if (context_.channel.holds.stop(page, write) || context_.channel.foreign.test(page) ||
-      context_.discarding.contains(page) || is_dubious(fault) ||
-      (write && (context_.short_of_replicas || !context_.committed(page)))) {
-    return false;
-  }
-  const PageWord word = context_.table.word(page);
-  if (word.state == PageState::unprotecting) return fault.protection;
-  if (word.state == PageState::clean)
-    return fault.protection && !context_.rations_copies && errands.writes.claim(fault, /*look_ahead=*/true);
-  if (word.state == PageState::loading) return word.awaited && loader_.join(fault, now);
-  if (word.state != PageState::absent || queueing_) return false;
-  if (context_.table.version(page) == 0 ? context_.short_of_replicas : context_.scanning) return false;
-  return loader_.demand(fault, {.most_held = context_.most_held_by_plain_faults()}, errands, now);
-}
-
 Instant Faults::serve(FaultList& faults, Errands& errands, Instant now) {
   errands_ = &errands;
-  const std::vector<Fault> put_off = put_off_.take();
+  const std::vector<Fault> put_off = plain_.put_off.take();
   faults.insert(faults.begin(), put_off.begin(), put_off.end());
-  if (!faults.empty()) any_waiting_.set(true);
-  starved_ = false;
-  if (!eviction_.short_of_replicas()) overdrawn_by_reads_ = 0;
+  if (!faults.empty()) plain_.any_waiting.set(true);
+  finder_.begin_pass();
   context_.drops.catch_up();
   const uint64_t admitted = context_.table.held();
   const auto served = [&](const Fault& report) {
-    const std::optional<Fault> fault = make_sense_of(report);
-    return !fault || (try_serve(*fault, now) && count_kept(*fault, outbox_.last_stall(), now));
+    const std::optional<Fault> fault = plain_.make_sense_of(report);
+    return !fault || (try_serve(*fault, now) && plain_.count_kept(*fault, outbox_.last_stall(), now));
   };
   std::erase_if(waiting_,
                 [&](const Waiting& fault) { return fault.nudged && now - fault.since > kLifeOfGuess; });
@@ -104,10 +60,8 @@ Instant Faults::serve(FaultList& faults, Errands& errands, Instant now) {
         waiting_.push_back({fault, now});
     }
   }
-  if (context_.table.held() != admitted || !starved_) starved_since_ = hopeless_since_ = kNever;
-  if (starved_) starved_since_ = std::min(starved_since_, now);
-  queueing_.set(starved_);
-  any_waiting_.set(!waiting_.empty());
+  plain_.any_starved.set(finder_.end_pass(context_.table.held() != admitted, now));
+  plain_.any_waiting.set(!waiting_.empty());
   for (const Fault& fault : faults) {
     if (fault.hinted) served(fault);
   }
@@ -137,44 +91,6 @@ void Faults::study(const PageEvent& event) {
   prefetch_.start(ahead_);
 }
 
-// One message's worth, which leaves the rest to other workers.
-void Faults::take_hints(FaultList& faults) {
-  channel::Hints& hints = context_.channel.hints;
-  uint32_t read = hints_read_;
-  const uint32_t claimed = hints.claimed.load(std::memory_order_acquire);
-  const uint32_t first = claimed - std::min(claimed - read, channel::kHintSlots);
-  const uint32_t end = first + std::min<uint32_t>(claimed - first, wire::kMaxPagesPerMessage);
-  if (first == end || !hints_read_.compare_exchange_strong(read, end)) return;
-  // A writer fills its slot just after claiming it, unless it is preempted; then the hint is lost.
-  int patience = 64;
-  for (uint32_t number = first; number != end; ++number) {
-    auto& slot = hints.slots[number % channel::kHintSlots];
-    for (; patience != 0 && slot.load(std::memory_order_relaxed) == 0; --patience) __builtin_ia32_pause();
-    const uint32_t hint = slot.exchange(0, std::memory_order_acquire);
-    if (const Page page = (hint & ~channel::kHintForWrite) - 1; page < kArenaPages)
-      faults.push_back({.page = page, .write = (hint & channel::kHintForWrite) != 0, .hinted = true});
-  }
-}
-
-// A hint or a nudge is a guess. If it makes no sense, the thread will fault in earnest.
-std::optional<Fault> Faults::make_sense_of(Fault fault) const {
-  if (!fault.hinted && !fault.nudged) return fault;
-  const Page page = fault.page;
-  if (!context_.in_use(page) || context_.channel.holds.stop(page, /*write=*/false)) return std::nullopt;
-  const PageState state = context_.table.state(page);
-  const wire::Version version = context_.table.version(page);
-  // Only the `writable` bit tells that an empty page is neither free nor foreign.
-  const bool empty = version == 0 && state == PageState::absent;
-  if (version == kLostVersion || (empty && !context_.channel.writable.test(page))) return std::nullopt;
-  fault.write = fault.write && context_.is_writable(page);
-  fault.protection = is_mapped(state);
-  return fault.protection && !fault.write ? std::nullopt : std::optional(fault);
-}
-
-bool Faults::is_dubious(const Fault& fault) const {
-  return !context_.in_use(fault.page) || (fault.write && !context_.channel.writable.test(fault.page));
-}
-
 // Whether the process holds this fault. If so, it will also wake the thread.
 bool Faults::leave_to_process(const Fault& fault) const {
   channel::Holds& holds = context_.channel.holds;
@@ -199,11 +115,11 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
     return true;  // Later, as a hold outlasts the `foreign` bit that it clears.
   }
   if (context_.discarding.contains(page) || !context_.drops.versions_hold()) return false;
-  if (is_dubious(fault) && !stale_faults_.came_back(page, context_.revision_of_use())) return true;
+  if (plain_.is_dubious(fault) && !stale_faults_.came_back(page, context_.revision_of_use())) return true;
   if ((fault.write || fault.protection) && !context_.committed(page) &&
       (context_.in_use(page) || context_.table.state(page) != PageState::absent))
     return serve_without_room(fault, now);
-  if ((fault.write || fault.protection) && context_.committed(page) && writes_must_wait() &&
+  if ((fault.write || fault.protection) && context_.committed(page) && finder_.writes_must_wait() &&
       context_.map.tally().has_homeless_extent() && serve_without_room(fault, now))
     return true;
   switch (const PageState state = context_.table.state(page)) {
@@ -236,7 +152,7 @@ bool Faults::serve_without_room(const Fault& fault, Instant now) {
 bool Faults::serve_loading(const Fault& fault, Instant now) {
   const Page page = fault.page;
   if (context_.table.version(page) != 0) {
-    loader_.expedite(page, fault.write && !writes_must_wait(), now);
+    loader_.expedite(page, fault.write && !finder_.writes_must_wait(), now);
   } else if (eviction_.short_of_replicas()) {
     loader_.cancel(page);  // It may have to stay clean.
     return serve_absent(fault, now);
@@ -262,7 +178,7 @@ bool Faults::serve_mapped(const Fault& fault, PageState state, Instant now) {
   }
   if (state == PageState::unprotecting) return true;
   if (state == PageState::shared_dirty) {
-    if (!find_frame(/*write=*/true, now)) return false;
+    if (!finder_.find_frame(/*write=*/true, now)) return false;
     eviction_.examiner().take_back(page);
   }
   InheritedPages& inherited = context_.table.inherited;
@@ -275,7 +191,7 @@ bool Faults::serve_mapped(const Fault& fault, PageState state, Instant now) {
     inherited.on_write(page);
     return true;
   }
-  if (writes_must_wait()) return false;
+  if (finder_.writes_must_wait()) return false;
   if (state == PageState::stuck_clean || context_.frozen())
     return FirstWrites::lift_at_once(context_, fault, state);
   return errands_->writes.claim(fault,
@@ -293,10 +209,10 @@ bool Faults::serve_absent(const Fault& fault, Instant now) {
     refuse(page);
     return true;
   }
-  if (must_give_way(page, now) || !find_frame(fault.write, now)) return false;
+  if (finder_.must_give_way(page, now) || !finder_.find_frame(fault.write, now)) return false;
   // A worker inside the gate may get to the page first. Then its load wakes this thread too.
   if (version == 0 || context_.run.latency_class) {
-    loader_.demand(fault, {.clean_zeros = writes_must_wait()}, *errands_, now);
+    loader_.demand(fault, {.clean_zeros = finder_.writes_must_wait()}, *errands_, now);
     return true;
   }
   consult_policy(fault, Absence::remote, now);
@@ -360,74 +276,6 @@ void Faults::refuse(Page page) {
   context_.table.mark_used(page);
   if (context_.committed(page) || !context_.in_use(page)) context_.poisoned |= context_.space.poison(page);
   context_.space.wake({page, 1});
-}
-
-bool Faults::writes_must_wait() const {
-  if (context_.frozen() || !eviction_.short_of_replicas()) return false;
-  const PageTable& table = context_.table;
-  const uint64_t allowance = context_.frames.allowance();
-  const uint64_t overdrawn =
-      std::min(overdrawn_by_reads_, allowance - std::min(allowance, context_.frames.target()));
-  return table.count(PageState::clean) + table.count(PageState::loading) + context_.free_frames() <=
-         std::min(kFramesLeftForReads, allowance / 4) + overdrawn;
-}
-
-// The last free frames are for the threads that have right of way, as long as more keep coming.
-bool Faults::must_give_way(Page page, Instant now) {
-  constexpr Duration kPatience = 20ms;
-  const uint64_t free = context_.free_frames();
-  const bool gives_way = context_.right_of_way.any() && free != 0 && free <= RightOfWay::kPagesEach &&
-                         starved_since_ > now - kPatience && !context_.right_of_way.covers(page);
-  starved_ |= gives_way;
-  return gives_way;
-}
-
-bool Faults::find_frame(bool write, Instant now) {
-  if ((write && writes_must_wait()) || !eviction_.admits_fault(now)) return false;
-  if (context_.free_frames() == 0) context_.frames.ask(kOverdraftStep);
-  if (context_.free_frames() != 0) return true;
-  const bool frozen = context_.frozen() || context_.channel.holds.forking;
-  const bool forking = frozen || (context_.fork == ForkStage::cloning && !write);
-  if (forking && context_.table.held() < context_.frames.allowance() + kForkOverdraft) return true;
-  const bool starved_long = starved_since_ < now - kLongStarvation;
-  // A read does not wait for write-backs that are getting no answer, or for a process that stands still: the
-  // reader may be the tracer that it waits for.
-  const bool unanswered = outbox_.stalled(now) || (starved_long && eviction_.awaits_process());
-  // Nor does a write for long: a thread inside `read` can stop only once that has returned.
-  const bool stopping = eviction_.stands_still(now);
-  const bool stuck = eviction_.is_stuck(now) || (!write && unanswered) || stopping;
-  const bool behind_pins = eviction_.finds_only_pins() && starved_since_ < now - kPatienceWithPins;
-  const bool for_good = !eviction_.short_of_replicas() && context_.table.count(PageState::outbox) == 0 &&
-                        context_.table.stuck() != 0;
-  // Only what waiting does not cure may overfill the cache. Until then, a service may have the free frames.
-  const bool incurable = for_good || starved_long || stopping;
-  if (!frozen && (stuck || behind_pins) && (incurable || context_.run.latency_class) &&
-      !(write && eviction_.short_of_replicas())) {
-    const Overdraft reach = incurable ? Overdraft::beyond_cache : Overdraft::within_cache;
-    if (context_.frames.overdraw(kOverdraftStep, for_good ? Overdraft::for_pins : reach)) {
-      context_.forfeited = 0;
-      if (eviction_.short_of_replicas()) overdrawn_by_reads_ += kOverdraftStep;
-      if (context_.free_frames() != 0) return true;
-    }
-    if (stuck) eviction_.hasten_retry(now);
-    if (for_good && eviction_.is_stuck(now)) judge_pins(now);
-  }
-  starved_ = true;
-  return false;
-}
-
-// Only pages that cannot leave hold the frames, and the overdraft is spent. They get some more tries, in time
-// during which this daemon runs. Frames that neighbours still owe it come at the link's pace, and are
-// awaited.
-void Faults::judge_pins(Instant now) {
-  if (context_.frames.allowance() < context_.frames.target()) hopeless_since_ = kNever;
-  const Instant running = running_.read(now);
-  hopeless_since_ = std::min(hopeless_since_, running);
-  if (running - hopeless_since_ < kStopAfter) return;
-  context_.kill_notice.give(
-      "its pinned, locked or writable-and-executable pages exceed its quota and overdraft; if it is "
-      "forbidden to call mbind or getrusage, all its dirty pages count as pinned",
-      now);
 }
 
 void Faults::consult_policy(const Fault& fault, Absence absence, Instant now) {

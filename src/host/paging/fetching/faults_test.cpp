@@ -5,6 +5,7 @@
 #include <future>
 
 #include "host/paging/partition.h"
+#include "host/paging/partition/core.h"
 
 namespace farfence::host {
 namespace {

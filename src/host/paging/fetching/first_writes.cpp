@@ -48,7 +48,7 @@ void FirstWrites::wake_the_rest() {
   for (const Page page : rest_) context_.space.wake({page, 1});
 }
 
-bool FirstWrites::lift_at_once(Context& context, const Fault& fault, PageState from) {
+bool FirstWrites::lift_at_once(PlainContext& context, const Fault& fault, PageState from) {
   FirstWrites write(context);
   if (!write.claim(fault, /*look_ahead=*/false, from)) return false;
   write.lift();

@@ -2,7 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "host/paging/context.h"
+#include "host/paging/plain_context.h"
 
 namespace farfence::host {
 
@@ -15,7 +15,7 @@ namespace farfence::host {
 // the end. Repair counts it as clean, as the next daemon would if the call were never made.
 class FirstWrites {
  public:
-  explicit FirstWrites(Context& context) : context_(context) {}
+  explicit FirstWrites(PlainContext& context) : context_(context) {}
 
   [[nodiscard]] bool empty() const { return lifts_.empty(); }
   // For a write to a clean page. With `look_ahead`, a thread that writes in order gets the next few pages
@@ -29,7 +29,7 @@ class FirstWrites {
 
   // All three steps under the lock, for a page that is stuck or a process that is about to fork. If it fails,
   // the thread sleeps on.
-  [[nodiscard]] static bool lift_at_once(Context& context, const Fault& fault, PageState from);
+  [[nodiscard]] static bool lift_at_once(PlainContext& context, const Fault& fault, PageState from);
 
  private:
   struct Lift {
@@ -42,7 +42,7 @@ class FirstWrites {
   // Returns whether the page is now dirty.
   bool enter(Page page, const Lift& lift);
 
-  Context& context_;
+  PlainContext& context_;
   absl::InlinedVector<Lift, 8> lifts_;
   std::vector<Page> rest_;
 };

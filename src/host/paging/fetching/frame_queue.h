@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "base/spinning_mutex.h"
-#include "host/paging/context.h"
+#include "host/paging/plain_context.h"
 
 namespace farfence::host {
 
@@ -17,7 +17,7 @@ using FaultList = absl::InlinedVector<Fault, 32>;
 // It only delays faults. They leave in order as frames come free, or all at once if none has for a while.
 class FrameQueue {
  public:
-  explicit FrameQueue(const Context& context) : context_(context) {}
+  explicit FrameQueue(const PlainContext& context) : context_(context) {}
 
   // Exchanges those that must wait for those whose turn has come. Returns how many frames it has counted on
   // for the latter, which the caller releases once it has tried them. `yield` leaves all frames to others.
@@ -38,7 +38,7 @@ class FrameQueue {
   [[nodiscard]] uint64_t free_frames() const;
   [[nodiscard]] bool frames_are_coming() const;
 
-  const Context& context_;
+  const PlainContext& context_;
   alignas(64) std::atomic<Instant> due_ = kNever;
   std::atomic<uint32_t> counted_on_ = 0;
   alignas(64) SpinningMutex mutex_;

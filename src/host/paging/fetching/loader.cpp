@@ -6,7 +6,6 @@
 
 #include "host/link/retries.h"
 #include "host/paging/fetching/copy_choice.h"
-#include "wire/short_pages.h"
 
 namespace farfence::host {
 namespace {
@@ -15,67 +14,7 @@ constexpr Duration kAwaitBatchFor = 5ms;
 constexpr Duration kLookAtCapEvery = 20ms;  // It may cease to bind.
 constexpr Duration kLongestInQueue = 250ms;
 
-constexpr size_t kFreshPagesAtOnce = 64;
-
-const std::byte* zeros() {
-  static const Mapping kZeros = Mapping::zeroed(kFreshPagesAtOnce * kPageBytes);
-  return kZeros.as<std::byte>();
-}
-
-using Fate = Delivery::Item::Fate;
-
 }  // namespace
-
-bool Loader::demand(const Fault& fault, const Terms& terms, Errands& errands, Instant now) {
-  const Page page = fault.page;
-  const PageWord word{.awaited = true, .write = fault.write};
-  if (!context_.table.occupy(page, word, terms.most_held)) return false;
-  PageEvent event{.time = now,
-                  .unread = fault.nudged ? fault.unread : Duration{},
-                  .earlier = fault.unread + fault.kept_until(now),
-                  .page = page,
-                  .write = fault.write,
-                  .studied = terms.studied};
-  // Not sooner: until now the page could have come, been written and left again.
-  if (context_.table.version(page) == 0) {
-    event.kind = PageEvent::Kind::touched;
-    if (!terms.clean_zeros) expect_write(page);
-    claim_page(page, 0, zeros(), errands.zeros);
-  } else if (const CopyRef copy = context_.map.routes().first_to_read(extent_of(page));
-             copy.id != 0 && context_.address_of(copy.donor) != Address{}) {
-    const bool service = context_.run.latency_class;
-    // A service need not declare itself. But a scan's own few misses must not slow the link for it.
-    if (service || (!context_.scanning && !context_.giving_way())) context_.link.note_urgent_read(now);
-    event.donor = copy.donor;
-    event.due = service ? now : context_.link.book_batch_miss(copy.donor, now);
-    if (event.due <= now && context_.run.fetch_cap.try_book(now)) {
-      errands.reads.add(copy, page);
-      event.asked = true;
-      event.due = now + hedge_after({}, context_.fleet.round_trip(copy.donor));
-    }
-  }
-  if (event.kind == PageEvent::Kind::missed) guess_at_write(fault);
-  if (event.kind == PageEvent::Kind::missed) errands.missed.push_back(page);
-  if (event.asked) errands.hedge_due = std::min(errands.hedge_due, event.due);
-  errands.all_asked &= event.asked;
-  context_.log.add(event);
-  return true;
-}
-
-// While dirty pages cannot leave, none is made dirty on a guess.
-void Loader::guess_at_write(const Fault& miss) {
-  const uint64_t site = miss.instruction != 0 ? miss.instruction : miss.thread;
-  if (!miss.write && !context_.short_of_replicas && context_.habits.expects_write(miss.page, site))
-    expect_write(miss.page);
-}
-
-bool Loader::join(const Fault& fault, Instant now) {
-  if (!context_.table.flag_loading(fault.page, {.write = fault.write}).value_or(PageWord{}).awaited)
-    return false;
-  context_.log.add(
-      {.time = now, .page = fault.page, .kind = PageEvent::Kind::missed_again, .write = fault.write});
-  return true;
-}
 
 void Loader::enter_miss(const PageEvent& miss) {
   ++context_.usage.total_misses;
@@ -238,33 +177,6 @@ void Loader::ask_with_neighbours(const Copy& copy, Page page, Reads& reads, Inst
   }
 }
 
-void Loader::open(wire::Reader reader, Lane& lane) const {
-  OpenedReply& reply = lane.read;
-  reply.items.clear();
-  const size_t count = std::min<size_t>(lane.header.count, wire::kMaxPagesPerMessage);
-  Bytes payload = reader.rest();
-  wire::SealedPage room;
-  for (const wire::PageItem& item : reader.take<wire::PageItem>(count)) {
-    const auto* sealed = item.status == wire::Status::ok ? wire::take_page(payload, item, room) : nullptr;
-    std::byte* const plain = &reply.plain[reply.items.size() * kPageBytes];
-    const bool genuine = sealed != nullptr && context_.sealer.open(item.tag, item.version, *sealed, plain);
-    reply.items.push_back(
-        {item, genuine,
-         sealed != nullptr && !genuine && page_checksum(*sealed, item.version) == sealed->checksum});
-  }
-}
-
-bool Loader::claim(const Lane& lane, Delivery& delivery) {
-  if (!context_.hear(lane.header, Direction::in)) return true;
-  delivery.reply_times = lane.reply_times;
-  for (size_t index = 0; index < lane.read.items.size(); ++index) {
-    const OpenedReply::Item& item = lane.read.items[index];
-    if (item.genuine && is_loading(item.tag) && item.version == context_.table.version(item.tag))
-      claim_page(item.tag, item.version, &lane.read.plain[index * kPageBytes], delivery);
-  }
-  return std::ranges::all_of(lane.read.items, &OpenedReply::Item::genuine);
-}
-
 bool Loader::take_failures(const Lane& lane, Instant now) {
   bool due = false;
   for (const OpenedReply::Item& item : lane.read.items) {
@@ -334,42 +246,6 @@ void Loader::claim_overtaken(Page first, Delivery& delivery) {
   for (Page page = first; page < first + kMostPages && is_fresh(page); ++page) {
     expect_write(page);
     claim_page(page, 0, zeros() + (page - first) * kPageBytes, delivery);
-  }
-}
-
-void Loader::claim_page(Page page, wire::Version version, const std::byte* contents, Delivery& delivery) {
-  const auto before = context_.table.change(page, PageState::loading, PageState::installing);
-  if (!before) return;
-  // Only now is the version fixed. This may be a later load than the caller saw.
-  const bool current = context_.table.version(page) == version;
-  delivery.items.push_back({.page = page,
-                            .version = version,
-                            .contents = contents,
-                            .writable = before->write && context_.may_dirty(page),
-                            .awaited = before->awaited,
-                            .fate = current ? Fate::refused : Fate::outdated});
-}
-
-void Loader::finish(const Delivery& delivery, Instant now) {
-  PageTable& table = context_.table;
-  for (const Delivery::Item& item : delivery.items) {
-    if (item.fate == Fate::refused || item.fate == Fate::outdated) {
-      table.set_state(item.page, PageState::absent);
-      continue;
-    }
-    // Repair may have given the page up while it was on its way. The gate is then closed.
-    const bool only_copy = table.lost() != 0 && table.version(item.page) == kLostVersion;
-    if (only_copy) table.set_version(item.page, item.version);
-    if (only_copy && context_.channel.holds.forking) context_.sole_copy_under_fork = true;
-    const bool dirty = item.writable || only_copy || item.fate == Fate::was_present;
-    table.set_state(item.page, dirty ? PageState::dirty : PageState::clean, /*unlisted=*/true);
-    context_.log.add({.time = now,
-                      .unread = delivery.reply_times.unread,
-                      .earlier = delivery.reply_times.on_link,
-                      .page = item.page,
-                      .kind = PageEvent::Kind::mapped,
-                      .stored = item.version != 0,
-                      .awaited = item.awaited});
   }
 }
 

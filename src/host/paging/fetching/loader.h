@@ -2,48 +2,21 @@
 
 #include <deque>
 
-#include "host/paging/fetching/errands.h"
 #include "host/paging/fetching/loads.h"
+#include "host/paging/fetching/plain_loader.h"
 #include "host/paging/fetching/read_ahead_queue.h"
 
 namespace farfence::host {
 
-// Brings pages in. A page that is `loading` or `installing` is marked as awaited if a thread waits for it,
-// and gets a Load once the log has been read. Otherwise it is read-ahead: queued, in a flight or in a
-// delivery.
+// Brings pages in, under the lock. A page that is `loading` or `installing` is marked as awaited if a thread
+// waits for it, and gets a Load once the log has been read. Otherwise it is read-ahead: queued, in a flight
+// or in a delivery.
 //
 // A demand read goes out at once, unless it is batch work's and beyond the link's pace. It is hedged to each
 // copy in turn for as long as it takes.
-class Loader final : private ReadAheadQueue::Loads {
+class Loader final : public PlainLoader, private ReadAheadQueue::Loads {
  public:
-  struct Terms {
-    uint64_t most_held = kArenaPages;
-    bool studied = false;      // The policy has been told of the miss.
-    bool clean_zeros = false;  // A page that was never written is mapped writable only for a write.
-  };
-
-  explicit Loader(Context& context) : context_(context) {}
-
-  // ---- Needs neither the gate nor the lock.
-
-  // A reply is opened, claimed, mapped outside the gate and the lock, and finished.
-  void open(wire::Reader reader, Lane& lane) const;
-
-  // ---- These need either.
-
-  // Takes a frame for an absent page, and has it read or filled. False if there is no frame on these terms,
-  // or if another worker got to the page first.
-  bool demand(const Fault& fault, const Terms& terms, Errands& errands, Instant now);
-  // Another fault on a page that is awaited. False if it is loading no more.
-  bool join(const Fault& fault, Instant now);
-  // If the page is loading, it is to be mapped writable where its mapping allows that.
-  void expect_write(Page page) { context_.table.flag_loading(page, {.write = true}); }
-  // Takes the good pages of the lane's reply, and returns whether all were good. The delivery lasts until
-  // that lane opens another.
-  bool claim(const Lane& lane, Delivery& delivery);
-  void finish(const Delivery& delivery, Instant now);
-
-  // ---- The rest need the lock.
+  explicit Loader(Context& context) : PlainLoader(context), context_(context) {}
 
   void enter_miss(const PageEvent& miss);
   void enter_arrival(const PageEvent& arrival);
@@ -78,12 +51,8 @@ class Loader final : private ReadAheadQueue::Loads {
   using Load = AwaitedLoads::Load;
 
   void want(Page page, const Load& load);
-  void guess_at_write(const Fault& miss);
   Instant retry(Page page, Load& load, Reads& reads, Instant now);
   void ask_with_neighbours(const Copy& copy, Page page, Reads& reads, Instant now);
-  [[nodiscard]] bool is_loading(Page page) const {
-    return page < kArenaPages && context_.table.state(page) == PageState::loading;
-  }
   [[nodiscard]] bool is_fresh(Page page) const {
     return is_loading(page) && context_.table.version(page) == 0;
   }
@@ -97,7 +66,6 @@ class Loader final : private ReadAheadQueue::Loads {
 
   bool on_refusal(const wire::Header& header, const wire::PageItem& item, Instant now);
   void on_forgery(const wire::PageItem& item);
-  void claim_page(Page page, wire::Version version, const std::byte* contents, Delivery& delivery);
 
   Context& context_;
   alignas(64) AwaitedLoads loads_;  // It may have some that have ended.

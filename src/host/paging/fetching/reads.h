@@ -1,14 +1,14 @@
 #pragma once
 
-#include "host/paging/context.h"
 #include "host/paging/lane.h"
+#include "host/paging/plain_context.h"
 
 namespace farfence::host {
 
 // Packs demand reads into as few messages as their donors allow. Needs the gate or the lock.
 class Reads {
  public:
-  explicit Reads(const Context& context) : context_(context) {}
+  explicit Reads(const PlainContext& context) : context_(context) {}
 
   // An `unmarked` read travels as a batch run's does, whatever the run's class.
   void add(CopyRef copy, Page page, bool unmarked = false);
@@ -22,7 +22,7 @@ class Reads {
     wire::PageItem item;
   };
 
-  const Context& context_;
+  const PlainContext& context_;
   absl::InlinedVector<Read, 32> reads_;  // By way.
 };
 

@@ -2,11 +2,11 @@
 // tender, and claimed by its own handshake. It is served even if unclaimed, since it may fault before then.
 #include <spdlog/spdlog.h>
 
-#include "host/daemon/processes/processes.h"
+#include "host/daemon/processes/process_table.h"
 
 namespace farfence::host {
 
-Result<ChildRecord> Processes::expect_child() {
+Result<ChildRecord> ProcessTable::expect_child() {
   auto replicas = replicas_.take();
   FARFENCE_TRY(replicas);
   const uint64_t ticket = random_value<uint64_t>() | 1;
@@ -16,13 +16,13 @@ Result<ChildRecord> Processes::expect_child() {
   return ChildRecord{.replicas = std::move(*replicas), .ticket = ticket};
 }
 
-void Processes::finish_forks() {
+void ProcessTable::finish_forks() {
   stopping_ = true;
   for (const Instant deadline = clock_now() + 1s; forks_under_way_ != 0 && clock_now() < deadline;)
     std::this_thread::sleep_for(1ms);
 }
 
-void Processes::stop_expecting_child(uint64_t ticket) {
+void ProcessTable::stop_expecting_child(uint64_t ticket) {
   --forks_under_way_;
   const std::lock_guard lock(mutex_);
   const auto child = children_.find(ticket);
@@ -33,7 +33,7 @@ void Processes::stop_expecting_child(uint64_t ticket) {
   child_started_.notify_all();
 }
 
-void Processes::on_birth(Birth birth) {
+void ProcessTable::on_birth(Birth birth) {
   const uint64_t ticket = birth.inheritance.record.ticket;
   const Run* const run = birth.run.get();
   std::unique_lock lock(mutex_);
@@ -46,11 +46,11 @@ void Processes::on_birth(Birth birth) {
   child.tender->add(run, [this, ticket] { tend_birth(ticket); });
 }
 
-Processes::Heir::~Heir() {
+Heir::~Heir() {
   if (birth.inheritance.record.replicas) birth.inheritance.record.replicas->release_all();
 }
 
-std::unique_ptr<Processes::Heir> Processes::find_heir(uint64_t ticket) const {
+std::unique_ptr<Heir> ProcessTable::find_heir(uint64_t ticket) const {
   for (const auto& parent : list()) {
     auto birth = parent->bequeath(ticket);
     if (!birth) continue;
@@ -60,7 +60,7 @@ std::unique_ptr<Processes::Heir> Processes::find_heir(uint64_t ticket) const {
   return nullptr;
 }
 
-void Processes::tend_birth(uint64_t ticket) {
+void ProcessTable::tend_birth(uint64_t ticket) {
   std::unique_lock lock(mutex_);
   Child& child = children_.at(ticket);
   Birth birth = *std::exchange(child.birth, std::nullopt);
@@ -80,7 +80,7 @@ void Processes::tend_birth(uint64_t ticket) {
   (*process)->begin();
 }
 
-std::vector<std::shared_ptr<ServedProcess>> Processes::newborn() const {
+std::vector<std::shared_ptr<ServedProcess>> ProcessTable::newborn() const {
   std::vector<std::shared_ptr<ServedProcess>> children;
   const std::lock_guard lock(mutex_);
   for (const auto& child : newborn_) {
@@ -90,14 +90,14 @@ std::vector<std::shared_ptr<ServedProcess>> Processes::newborn() const {
 }
 
 // Unless it has been claimed.
-void Processes::drop_child(uint64_t ticket) {
+void ProcessTable::drop_child(uint64_t ticket) {
   std::unique_lock lock(mutex_);
   const auto child = children_.extract(ticket);
   lock.unlock();
   child_started_.notify_all();
 }
 
-Result<std::shared_ptr<ServedProcess>> Processes::start_child(Birth birth) {
+Result<std::shared_ptr<ServedProcess>> ProcessTable::start_child(Birth birth) {
   auto link = new_link();
   if (!link) {
     unserved_.add(birth.arena);
@@ -112,7 +112,7 @@ Result<std::shared_ptr<ServedProcess>> Processes::start_child(Birth birth) {
                                          .resident = std::move(birth.inheritance.resident)});
 }
 
-std::shared_ptr<ServedProcess> Processes::claim_child(uint64_t ticket) {
+std::shared_ptr<ServedProcess> ProcessTable::claim_child(uint64_t ticket) {
   std::unique_lock lock(mutex_);
   const auto settled = [&] { return !children_.contains(ticket) || children_.at(ticket).process; };
   // Only the kernel's report may never come. The wait for it is counted in steps, so a pause uses none of it

@@ -1,4 +1,4 @@
-#include "host/daemon/processes/processes.h"
+#include "host/daemon/processes/process_table.h"
 
 #include <ranges>
 
@@ -7,12 +7,12 @@
 
 namespace farfence::host {
 
-Processes::Processes(const StateDir& state, Runs& runs, Fleet& fleet, LinkScheduler& link,
-                     PoolThreads& threads)
+ProcessTable::ProcessTable(const StateDir& state, Runs& runs, Fleet& fleet, LinkScheduler& link,
+                           PoolThreads& threads)
     : state_(state), runs_(runs), services_{fleet, link, threads, *this, unserved_} {}
 
 // Partitions call back as they end, so they go while the rest still stands.
-Processes::~Processes() {
+ProcessTable::~ProcessTable() {
   evictor_search_ = {};
   std::unique_lock lock(mutex_);
   auto watched = std::exchange(watched_, {});
@@ -20,12 +20,12 @@ Processes::~Processes() {
   lock.unlock();
 }
 
-Result<> Processes::hold_run(int pid, std::shared_ptr<Run> run) {
+Result<> ProcessTable::hold_run(int pid, std::shared_ptr<Run> run) {
   if (runs_.spec_of(*run).outlasts_exec == 0) return {};
   return Task::process(pid).and_then([&](Task&& task) { return hold_run(std::move(task), std::move(run)); });
 }
 
-Result<> Processes::hold_run(Task process, std::shared_ptr<Run> run) {
+Result<> ProcessTable::hold_run(Task process, std::shared_ptr<Run> run) {
   const ProcessId holder = process.id();
   const Result<bool> is_new = runs_.add_holder(*run, holder);
   FARFENCE_TRY(is_new);
@@ -35,7 +35,7 @@ Result<> Processes::hold_run(Task process, std::shared_ptr<Run> run) {
   });
 }
 
-Result<> Processes::watch(Watched watched) {
+Result<> ProcessTable::watch(Watched watched) {
   const std::lock_guard lock(mutex_);
   const int fd = watched.pidfd.get();
   const Run& run = watched.process ? *watched.process->origin().run : *watched.run;
@@ -47,7 +47,7 @@ Result<> Processes::watch(Watched watched) {
   return {};
 }
 
-Result<std::unique_ptr<Replicas>> Processes::new_replicas() const try {
+Result<std::unique_ptr<Replicas>> ProcessTable::new_replicas() const try {
   return state_.new_record().map([&](RecordFile&& record) {
     return std::make_unique<Replicas>(std::move(record.mapping), std::move(record.file), services_.fleet);
   });
@@ -55,9 +55,9 @@ Result<std::unique_ptr<Replicas>> Processes::new_replicas() const try {
   return fail("{}", kOutOfMappings);
 }
 
-Result<std::shared_ptr<ServedProcess>> Processes::start_new(std::shared_ptr<Run> run, Fd userfaultfd,
-                                                            ClientLink link, uint64_t arena_address,
-                                                            int pid) {
+Result<std::shared_ptr<ServedProcess>> ProcessTable::start_new(std::shared_ptr<Run> run, Fd userfaultfd,
+                                                               ClientLink link, uint64_t arena_address,
+                                                               int pid) {
   auto replicas = replicas_.take();
   FARFENCE_TRY(replicas);
   (*replicas)->record.key = random_value<Key>();
@@ -71,8 +71,8 @@ Result<std::shared_ptr<ServedProcess>> Processes::start_new(std::shared_ptr<Run>
                                .pid = pid});
 }
 
-Result<> Processes::enrol(const std::shared_ptr<ServedProcess>& process, int pid, Task evictor,
-                          const channel::Ready& ready) {
+Result<> ProcessTable::enrol(const std::shared_ptr<ServedProcess>& process, int pid, Task evictor,
+                             const channel::Ready& ready) {
   const ServedProcess::Origin& origin = process->origin();
   ClientRecord& client = origin.replicas->record.client;
   client = {.evictor_inode = evictor.inode,
@@ -102,12 +102,12 @@ Result<> Processes::enrol(const std::shared_ptr<ServedProcess>& process, int pid
   return {};
 }
 
-void Processes::premake() {
+void ProcessTable::premake() {
   replicas_.refill();
   links_.refill();
 }
 
-void Processes::tend(const std::function<void()>& meanwhile) {
+void ProcessTable::tend(const std::function<void()>& meanwhile) {
   const auto start = [](Tender& tender, Precedence precedence) {
     return std::jthread([&tender, precedence](const std::stop_token& stopped) {
       begin_thread("tender");
@@ -120,12 +120,12 @@ void Processes::tend(const std::function<void()>& meanwhile) {
   meanwhile();
 }
 
-bool Processes::has_ends_to_tend() const {
+bool ProcessTable::has_ends_to_tend() const {
   return restoring_ || services_tender_.has_ends() || batch_tender_.has_ends() ||
          services_.ending.use_count() > 1;
 }
 
-void Processes::on_ended(int pidfd) {
+void ProcessTable::on_ended(int pidfd) {
   std::unique_lock lock(mutex_);
   if (const std::shared_ptr<ServedProcess> process = watched_.at(pidfd).process) {
     lock.unlock();  // A partition calls this class under its own lock.
@@ -144,12 +144,12 @@ void Processes::on_ended(int pidfd) {
   runs_.remove_holder(*ended.run, ended.holder);
 }
 
-void Processes::end(ServedProcess& process) const {
+void ProcessTable::end(ServedProcess& process) const {
   process.mark_ended();
   state_.remove_record(process.origin().replicas->record.client);
 }
 
-void Processes::on_fleet_change() {
+void ProcessTable::on_fleet_change() {
   for (const auto& child : newborn()) child->on_fleet_change();
   const std::lock_guard lock(mutex_);
   for (const auto& [fd, watched] : watched_) {
@@ -157,12 +157,17 @@ void Processes::on_fleet_change() {
   }
 }
 
-std::vector<std::shared_ptr<ServedProcess>> Processes::list() const {
+std::vector<std::shared_ptr<ServedProcess>> ProcessTable::list() const {
   const std::lock_guard lock(mutex_);
   return living();
 }
 
-std::vector<int> Processes::pids_of(const Run& run) const {
+void ProcessTable::look_at_each(absl::FunctionRef<void(ServedProcess&)> look) {
+  const std::lock_guard lock(looking_);
+  for (const auto& process : list()) look(*process);
+}
+
+std::vector<int> ProcessTable::pids_of(const Run& run) const {
   std::multimap<uint64_t, int, std::greater<>> by_frames;
   for (const auto& process : list()) {
     if (process->origin().run.get() == &run)
@@ -172,12 +177,12 @@ std::vector<int> Processes::pids_of(const Run& run) const {
   return {pids.begin(), pids.end()};
 }
 
-Processes::Census Processes::census() const {
+Processes::Census ProcessTable::census() const {
   const std::lock_guard lock(mutex_);
   return {living(), ended_counts_.read(clock_now())};
 }
 
-std::vector<std::shared_ptr<ServedProcess>> Processes::living() const {
+std::vector<std::shared_ptr<ServedProcess>> ProcessTable::living() const {
   std::vector<std::shared_ptr<ServedProcess>> processes;
   for (const auto& [fd, watched] : watched_) {
     if (watched.process) processes.push_back(watched.process);

@@ -11,7 +11,7 @@
 #include "base/scheduling.h"
 #include "base/side_thread.h"
 #include "base/thread_room.h"
-#include "host/daemon/processes/processes.h"
+#include "host/daemon/processes/process_table.h"
 #include "host/daemon/processes/without_evictor.h"
 #include "host/state/numbering.h"
 
@@ -95,8 +95,9 @@ void run_side_by_side(size_t count, const std::function<void(size_t)>& task) {
 
 }  // namespace
 
-Result<> Processes::restore(std::vector<RecordedRun> recorded,
-                            const std::function<void(int, const std::shared_ptr<Run>&)>& before_taking_over) {
+Result<> ProcessTable::restore(
+    std::vector<RecordedRun> recorded,
+    const std::function<void(int, const std::shared_ptr<Run>&)>& before_taking_over) {
   auto survivors = find_survivors();
   FARFENCE_TRY(survivors);
   skip_numbers_in_doubt(state_.host());
@@ -140,7 +141,7 @@ Result<> Processes::restore(std::vector<RecordedRun> recorded,
   return {};
 }
 
-Result<std::vector<Processes::Survivor>> Processes::find_survivors() {
+Result<std::vector<ProcessTable::Survivor>> ProcessTable::find_survivors() {
   auto records = state_.existing_records();
   FARFENCE_TRY(records);
   std::vector<Survivor> survivors;
@@ -164,7 +165,7 @@ Result<std::vector<Processes::Survivor>> Processes::find_survivors() {
   return survivors;
 }
 
-Result<> Processes::reopen_runs(std::vector<RecordedRun> recorded, std::span<Survivor> survivors) {
+Result<> ProcessTable::reopen_runs(std::vector<RecordedRun> recorded, std::span<Survivor> survivors) {
   std::multimap<channel::RunToken, Survivor*> by_run;
   for (Survivor& survivor : survivors) by_run.emplace(survivor.partition().client.run, &survivor);
   std::vector<std::shared_ptr<Run>> reopened;
@@ -191,8 +192,8 @@ Result<> Processes::reopen_runs(std::vector<RecordedRun> recorded, std::span<Sur
   return {};
 }
 
-Result<std::function<void()>> Processes::take_over(Survivor survivor,
-                                                   const std::function<void()>& before_joining) try {
+Result<std::function<void()>> ProcessTable::take_over(Survivor survivor,
+                                                      const std::function<void()>& before_joining) try {
   auto& [record, evictor, run] = survivor;
   const ClientRecord client = survivor.partition().client;
   if (!fill_holes(record)) return fail_errno("state-dir cannot hold its page table");
@@ -257,7 +258,7 @@ Result<std::function<void()>> Processes::take_over(Survivor survivor,
 }
 
 // Its room is given back now, since programs that are served meanwhile may need it.
-void Processes::bury(Replicas& replicas) const {
+void ProcessTable::bury(Replicas& replicas) const {
   replicas.release_all();
   state_.remove_record(replicas.record.client);
 }
