@@ -175,6 +175,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [new-user-trial](new-user-trial.md) | What a reader of the manual could do and diagnose, and how the manual changed |
 | [operators-keys](operators-keys.md) | Only an operator's key changes the fleet |
 | [rolling-upgrades](rolling-upgrades.md) | The channel and the state grow by addition, and say what they need |
+| [split-by-job](split-by-job.md) | The partition, the extent map and the commands are split by job, and by locking rule |
 | [one-release-back](one-release-back.md) | An upgrade without a stop is from the release before only |
 | [upgrade-to-0.4](upgrade-to-0.4.md) | The upgrade from 0.3.0, as it was checked |
 
