@@ -1,7 +1,9 @@
 // Whether a daemon could keep its files in some place. Nothing is changed, so that settings can be checked.
 #pragma once
 
+#include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/stat.h>
 #include <sys/statfs.h>
 #include <unistd.h>
 
@@ -21,6 +23,15 @@ inline Result<std::filesystem::path> writable_directory_for(const std::filesyste
     path = path.parent_path();
   if (access((path / ".").c_str(), W_OK) != 0) return fail_errno("cannot write in {}", path.string());
   return path;
+}
+
+// On which it is, or would be made.
+inline uint64_t mount_of(std::filesystem::path path) {
+  struct statx status{};
+  while (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_MNT_ID, &status) != 0 &&
+         path.has_relative_path())
+    path = path.parent_path();
+  return status.stx_mnt_id;
 }
 
 inline Result<> require_tmpfs(const std::filesystem::path& directory) {

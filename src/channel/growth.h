@@ -17,9 +17,11 @@ using Spare = std::array<std::byte, Bytes>;
 
 // One bit for each thing that some release cannot do. No bit is ever given a second meaning.
 using Features = uint64_t;
-inline constexpr Features kSyntheticNonces = 1;                        // See PageSealer.
-inline constexpr Features kMigrations = 2;                             // See Migration.
-inline constexpr Features kFeatures = kSyntheticNonces | kMigrations;  // Those of this release.
+inline constexpr Features kSyntheticNonces = 1;  // See PageSealer.
+inline constexpr Features kMigrations = 2;       // See Migration.
+inline constexpr Features kSecondNames = 4;      // See SecondNames.
+inline constexpr Features kFeatures =
+    kSyntheticNonces | kMigrations | kSecondNames;  // Those of this release.
 // Those of the earliest release that this one works with. Its state and its runs all need them.
 inline constexpr Features kLeastFeatures = kSyntheticNonces;
 inline constexpr std::string_view kEarliestRelease = "0.6.1";

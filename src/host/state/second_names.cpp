@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/directories.h"
 #include "host/daemon/processes/client.h"
 #include "host/state/living_programs.h"
 #include "host/state/run_file.h"
@@ -74,18 +75,18 @@ std::optional<FoundState> SecondNames::state() const {
 std::optional<SecondNames> SecondNames::to_go_back_to(const Places& places) {
   const auto first = StateDir::look_into(places.state_dir);
   if (!first) return std::nullopt;
-  const auto are_needed = [&](const SecondNames& names, bool have_moved) {
+  const auto are_needed = [&](const SecondNames& names) {
     const auto second = names.state();
-    if (!second || second->copied_in_use || second->kernel_boot != own_kernel_boot() ||
-        second->boot.pid_namespace != own_pid_namespace())
+    if (!second || !second->has_second_names || second->boot.pid_namespace != own_pid_namespace())
       return false;
     if (*first) {
       const Boot& boot = (*first)->boot;
-      const bool is_as_late =
-          have_moved && !(*first)->copied_in_use && boot.incarnation == second->boot.incarnation;
-      if (boot.founder != second->boot.founder || boot.incarnation > second->boot.incarnation || is_as_late)
+      const bool has_moved = !(*first)->copied_in_use && boot.incarnation == second->boot.incarnation &&
+                             mount_of(places.state_dir / kHostRecordName) != mount_of(names.folder_);
+      if (boot.founder != second->boot.founder || boot.incarnation > second->boot.incarnation || has_moved)
         return false;
     }
+    if (!StateDir::can_go_on_from(places, *second)) return false;
     const auto is_lacking = [&](const fs::path& name) {
       return !are_one_file(names.folder_ / name, places.state_dir / name);
     };
@@ -93,11 +94,11 @@ std::optional<SecondNames> SecondNames::to_go_back_to(const Places& places) {
       return (is_lacking(kHostRecordName) || is_lacking(record.filename())) && is_of_a_living_process(record);
     });
   };
-  if (SecondNames own(places.state_dir); are_needed(own, false)) return own;
+  if (SecondNames own(places.state_dir); are_needed(own)) return own;
   // A backup may have been put at another path, and the original deleted.
   const auto before = last_state_dir(places);
   if (!*first || !before || StateDir::look_into(*before).value_or(std::nullopt)) return std::nullopt;
-  if (SecondNames left(*before); are_needed(left, true)) return left;
+  if (SecondNames left(*before); are_needed(left)) return left;
   return std::nullopt;
 }
 

@@ -16,7 +16,8 @@ namespace farfence::host {
 class SecondNames {
  public:
   explicit SecondNames(const std::filesystem::path& state_dir);
-  // Those that living programs need, if the state-dir lacks their files and has no later ones.
+  // Those that living programs need, if the state-dir lacks their files and has no later ones. They must be
+  // whole, since a daemon kills the programs that it finds no record of.
   static std::optional<SecondNames> to_go_back_to(const Places& places);
 
   // For a file that has just been made in the state-dir, or for an entry there that is about to go.
@@ -29,11 +30,11 @@ class SecondNames {
   // If they are of that boot, whose state is now elsewhere or is given up.
   void discard(const Boot& boot) const;
 
+  [[nodiscard]] std::optional<FoundState> state() const;
   [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
 
  private:
   [[nodiscard]] bool is_ours() const;
-  [[nodiscard]] std::optional<FoundState> state() const;
 
   std::filesystem::path state_dir_;
   std::filesystem::path folder_;

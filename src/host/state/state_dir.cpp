@@ -113,11 +113,13 @@ Result<std::optional<FoundState>> StateDir::look_into(const fs::path& state_dir)
   FoundState found;
   Custody custody;
   channel::Release release;
+  channel::Features kept_up = 0;
   if (!host || pread(host.get(), &format, sizeof format, offsetof(HostRecord, format)) < 0 ||
       pread(host.get(), &found.boot, sizeof found.boot, offsetof(HostRecord, boot)) < 0 ||
       pread(host.get(), &found.kernel_boot, sizeof(Name), offsetof(HostRecord, kernel_boot)) < 0 ||
       pread(host.get(), &found.socket, sizeof found.socket, offsetof(HostRecord, socket)) < 0 ||
       pread(host.get(), &release, sizeof release, offsetof(HostRecord, release)) < 0 ||
+      pread(host.get(), &kept_up, sizeof kept_up, offsetof(HostRecord, kept_up)) < 0 ||
       pread(host.get(), &custody, sizeof custody, offsetof(HostRecord, custody)) < 0) {
     return fail_errno("cannot read the state in {}", state_dir.string());
   }
@@ -135,6 +137,7 @@ Result<std::optional<FoundState>> StateDir::look_into(const fs::path& state_dir)
         state_dir.string(), channel::kEarliestRelease);
   }
   found.copied_in_use = custody.inode != 0 && custody != custody_of(state_dir);
+  found.has_second_names = (kept_up & channel::kSecondNames) != 0;
   found.has_records = std::ranges::any_of(fs::directory_iterator(state_dir), is_of_a_program);
   return found;
 }
@@ -161,6 +164,11 @@ Result<> StateDir::check(const Places& places) {
   if (SecondNames::to_go_back_to(places)) return {};
   FARFENCE_TRY(plan(places, [](const fs::path&) -> Result<Key> { return random_value<Key>(); }));
   return {};
+}
+
+bool StateDir::can_go_on_from(const Places& places, const FoundState& state) {
+  const auto key = read_key_file(places.identity_dir / kKeyName);
+  return key && plan_succession(places, *key, state);
 }
 
 Result<> StateDir::check_socket(const Places& places) {
@@ -203,15 +211,16 @@ Result<StateDir> StateDir::open(const Places& places) {
   const Duration changed_at = last_change_in(places.state_dir);
   auto host = Mapping::file(path, sizeof(HostRecord));
   FARFENCE_TRY(host);
+  SecondNames(places.state_dir).match_state();  // Those of a removed state may have the room.
   if (!back_memory(host->bytes())) return fail("no room for {}", path.string());
   state.host_ = std::move(*host);
   // Donors would take the counts of a restored backup for those of a machine that was set back.
   if (changed_at == Duration() || changed_at != state.host().changed_at.load())
     state.host().histories.begin_afresh();
-  SecondNames(places.state_dir).match_state();
   if (const auto before = last_state_dir(places);
       before && SecondNames(*before).folder() != SecondNames(places.state_dir).folder())
     SecondNames(*before).discard(state.succession_.boot);
+  state.host().kept_up |= channel::kSecondNames;
   state.host().changed_at = last_change_in(places.state_dir);
   const Custody custody = custody_of(places.state_dir);
   state.host().custody.device = custody.device;

@@ -25,6 +25,7 @@ class StateDir {
  public:
   // Whether this daemon can go on from the files that an earlier one left. Changes nothing.
   static Result<> check(const Places& places);
+  static bool can_go_on_from(const Places& places, const FoundState& state);
   // Whether the programs would find this daemon. `open` checks it too, once it knows that they are its own.
   static Result<> check_socket(const Places& places);
   // Starts a new incarnation.

@@ -47,15 +47,6 @@ bool holds_state(const fs::path& path) {
          type_of(path / kHostRecordName) != fs::file_type::not_found;
 }
 
-// On which it is, or would be made.
-uint64_t mount_of(fs::path path) {
-  struct statx status{};
-  while (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_MNT_ID, &status) != 0 &&
-         path.has_relative_path())
-    path = path.parent_path();
-  return status.stx_mnt_id;
-}
-
 Result<StatePlace> place_beside(const fs::path& folder, const fs::path& exposed) {
   const fs::path safe = beside(folder, exposed);
   // Another mount may not last as long, as when the daemon is in a container itself.

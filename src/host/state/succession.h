@@ -29,6 +29,7 @@ struct FoundState {
   SocketPath socket;
   bool has_records = false;
   bool copied_in_use = false;
+  bool has_second_names = false;  // Its last daemon kept them up.
 };
 
 struct Succession {

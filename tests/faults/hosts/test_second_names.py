@@ -1,7 +1,9 @@
 """Programs outlive the deletion of their host's state, and a backup that takes its place."""
 
+import os
 import shutil
 import signal
+import sys
 
 import pytest
 
@@ -9,10 +11,14 @@ import store
 from hosts.test_copied_disks import RIGHT as MARKED
 from hosts.test_copied_disks import reader_that_a_restored_state_lacks, rig
 from local_cluster import execute, wait_until
+from repair.test_room_for_repair import mount_tmpfs
 from runs import ask, next_line, restart_host, shell, start_host, terms_of
+from stores.test_forged_pages import FORKS_A_READER
 from stores.test_misplaced_pages import RIGHT, writer
 
-__all__ = ["rig"]
+__all__ = ["mount_tmpfs", "rig"]
+
+KEPT_UP = 16  # Its place in the host's record.
 
 # From the backup $0 to the state $1.
 MISHAPS = {"deleted": "rm -r $1",
@@ -94,3 +100,77 @@ def test_names_that_were_left_behind_do_not_outweigh_a_later_state(rig):
 def test_they_keep_no_memory_of_programs_that_have_ended(rig):
     rig.reap(shell(rig, "short", attach="at-once"))
     wait_until(lambda: [file.name for file in store.second_name(rig.state("host0")).iterdir()] == ["host"])
+
+
+def test_a_state_is_moved_to_a_new_mount_at_the_same_path(rig):
+    """The second names stay on the old one, from which nothing can be linked."""
+    program, state, away = writer(rig, 0, "1 1"), rig.state("host0"), rig.memory / "away"
+    rig.kill("host0", signal_number=signal.SIGTERM)
+    state.rename(away)
+    state.mkdir()
+    execute(["mount", "-t", "tmpfs", "none", state])
+    try:
+        execute(["cp", "--archive", f"{away}/.", state])
+        shutil.rmtree(away)
+        assert start_host(rig) is None
+        check_all(rig, [program])
+    finally:
+        execute(["umount", "--lazy", state])
+
+
+def test_names_that_the_last_daemon_did_not_keep_up_cost_no_program_its_life(rig):
+    """The state is left as 0.6.1 leaves it, and is then moved without its setting."""
+    programs, state, away = [writer(rig, 0, "1 1")], rig.state("host0"), rig.memory / "away"
+    known = set(os.listdir(state))
+    programs.append(writer(rig, 0, "2 1"))
+    rig.kill("host0")
+    for name in set(os.listdir(state)) - known:
+        execute(["rm", "-r", store.second_name(state) / name])
+    with open(state / "host", "r+b") as record:
+        os.pwrite(record.fileno(), bytes(8), KEPT_UP)
+    state.rename(away)
+    assert start_host(rig) == 1 and "running program(s)" in rig.logs()["host0"]
+    assert start_host(rig, state_dir=away) is None
+    check_all(rig, programs)
+
+
+def test_a_state_that_was_renamed_and_taken_back_is_not_outweighed_by_what_it_left(rig):
+    """The folder that it left has the same host's file, but no record of a later program."""
+    programs, state, away = [writer(rig, 0, "1 1")], rig.state("host0"), rig.memory / "away"
+    rig.kill("host0")
+    state.rename(away)
+    assert start_host(rig) is None
+    programs.append(writer(rig, 0, "2 1"))
+    rig.kill("host0")
+    shutil.rmtree(state)
+    assert start_host(rig, state_dir=away) is None
+    check_all(rig, programs)
+
+
+def test_a_state_that_is_removed_on_the_daemons_advice_stays_away(rig):
+    writer(rig, 0, "1 1")
+    rig.kill("host0")
+    shutil.rmtree(rig.dir / "host0.identity")
+    assert start_host(rig) == 1 and "to give those pages up" in rig.logs()["host0"]
+    shutil.rmtree(rig.state("host0"))
+    assert start_host(rig) is None
+
+
+def test_they_take_no_room_from_a_new_boot(mount_tmpfs, rig):
+    tmpfs = mount_tmpfs(16)
+    rig.kill("host0")
+    shutil.rmtree(rig.state("host0"))
+    assert start_host(rig, state_dir=tmpfs / "state") is None
+    rig.kill("host0")
+    execute(["dd", "if=/dev/zero", f"of={tmpfs / 'filler'}", "bs=4k"], check=False)
+    shutil.rmtree(tmpfs / "state")
+    assert start_host(rig) is None
+
+
+def test_a_parent_and_its_child_outlive_a_deletion(rig):
+    program = rig.start([sys.executable, "-c", FORKS_A_READER], limit="8M")
+    assert next_line(program) == "ready" and ask(program, "fork") == "forked"
+    rig.kill("host0")
+    befall(rig, "deleted")
+    assert start_host(rig) is None
+    assert ask(program, "read") == "0"
