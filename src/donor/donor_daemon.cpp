@@ -28,11 +28,15 @@ namespace {
 uint32_t extents_of(const DonorOptions& options) { return options.capacity_bytes / kExtentBytes; }
 
 // One that is at its path is let go until the donor serves, so that removing a refused store does remove it.
-int store_to_go_on_from(const DonorOptions& options, Keeper& keeper) {
+Result<int> store_to_go_on_from(const DonorOptions& options, Keeper& keeper) {
   Trustee& trustee = Trustee::instance();
   if (is_at(Fd(dup(keeper.held())), options.store_path)) keeper.let_go();
   if (is_at(Fd(dup(trustee.held("store"))), options.store_path)) trustee.release("store");
-  return keeper.held() >= 0 ? keeper.held() : trustee.held("store");
+  const int entrusted = trustee.held("store");
+  if (keeper.held() < 0) return entrusted;
+  return TmpfsMedium::outweighs_path(keeper.held(), options.store_path).map([&](bool outweighs) {
+    return outweighs ? keeper.held() : is_same_file(entrusted, keeper.held()) ? -1 : entrusted;
+  });
 }
 
 std::string with_advice(const std::string& cause, const Keeper& keeper) {
@@ -48,13 +52,15 @@ layout::Claim own_claim(const DonorOptions& options) {
   return claim_of(options.cluster_keys.held().front()->key, options.listen, options.name);
 }
 
-TmpfsMedium::Options medium_options(const DonorOptions& options, Keeper& keeper) {
-  return {.length = layout::bytes_for(extents_of(options)),
-          .claim = own_claim(options),
-          .bounds = own_memory_bounds(),
-          .has_hidden_cgroups = has_hidden_cgroups(),
-          .unbacked = options.unbacked,
-          .left_file = store_to_go_on_from(options, keeper)};
+Result<TmpfsMedium::Options> medium_options(const DonorOptions& options, Keeper& keeper) {
+  const auto left_file = store_to_go_on_from(options, keeper);
+  FARFENCE_TRY(left_file);
+  return TmpfsMedium::Options{.length = layout::bytes_for(extents_of(options)),
+                              .claim = own_claim(options),
+                              .bounds = own_memory_bounds(),
+                              .has_hidden_cgroups = has_hidden_cgroups(),
+                              .unbacked = options.unbacked,
+                              .left_file = *left_file};
 }
 
 // Any user could bind a port that was free for a moment.
@@ -167,7 +173,8 @@ uint64_t memory_needed(const DonorOptions& options) {
 
 Result<> check_store(const DonorOptions& options) {
   Keeper keeper(options.store_path, options.listen);
-  return TmpfsMedium::check(options.store_path, medium_options(options, keeper))
+  return medium_options(options, keeper)
+      .and_then([&](const auto& how) { return TmpfsMedium::check(options.store_path, how); })
       .map_error([&](const std::string& cause) { return with_advice(cause, keeper); });
 }
 
@@ -177,8 +184,10 @@ Result<> run_donor(const DonorOptions& options, const std::function<void(Address
   start_log_writer();
   const absl::Cleanup before_the_last_word = [] { await_log(); };
   Keeper keeper(options.store_path, options.listen);
-  const auto medium = TmpfsMedium::open(options.store_path, medium_options(options, keeper))
-                          .map_error(about_store(options, keeper));
+  const auto medium =
+      medium_options(options, keeper)
+          .and_then([&](const auto& how) { return TmpfsMedium::open(options.store_path, how); })
+          .map_error(about_store(options, keeper));
   FARFENCE_TRY(medium);
   (*medium)->survive_bus_errors();
   const auto port = claim_port(options.listen);

@@ -78,6 +78,13 @@ Strangers strangers_at(const std::filesystem::path& path, const layout::Claim& c
 
 Fd reopen(int file) { return Fd(open(fmt::format("/proc/self/fd/{}", file).c_str(), O_RDWR | O_CLOEXEC)); }
 
+bool has_copies(const Fd& file) { return length_in_use(file) > layout::bytes_for(0); }
+
+auto modified_at(const Fd& file) {
+  const timespec time = stat_of(file).st_mtim;
+  return std::pair(time.tv_sec, time.tv_nsec);
+}
+
 // A file that has been moved to another has no header.
 Fd left_store(const TmpfsMedium::Options& options) {
   Fd file = reopen(options.left_file);
@@ -156,6 +163,19 @@ Result<> keep_from_swap(std::span<std::byte> bytes) {
 }
 
 }  // namespace
+
+// A donor of any release sets its store's mtime when it starts, and Keeper::hold keeps that of its own fresh.
+Result<bool> TmpfsMedium::outweighs_path(int kept, const std::filesystem::path& path) {
+  const Fd file = reopen(kept);
+  const Fd other = find_store(path, Strangers::refused).value_or(Fd());
+  if (!file || !other || (stat_of(other).st_mode & kUnfinished) != 0) return true;
+  if (!has_copies(file)) return false;
+  if (!has_copies(other) || modified_at(other) <= modified_at(file)) return true;
+  return fail(
+      "two stores have pages. Remove the one at the path if no donor has served from it, and otherwise give "
+      "up "
+      "the earlier one");
+}
 
 Result<> TmpfsMedium::check(const std::filesystem::path& path, const Options& options) {
   Result<Fd> file = left_store(options);
@@ -418,6 +438,7 @@ Result<> TmpfsMedium::change_to(Fd successor, uint64_t identity) {
   if (ftruncate(successor.get(), std::ssize(bytes())) != 0 ||
       !read_pieces(file_, length_in_use(file_),
                    [&](Bytes piece, off_t start) { return write_whole(successor, piece, start); }) ||
+      futimens(file_.get(), nullptr) != 0 ||  // After a kill, the copy must not seem to be the later.
       !check_path_is_free(identity) || !put_at(successor, path_)) {
     return {};
   }

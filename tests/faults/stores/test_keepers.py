@@ -10,6 +10,7 @@ import pytest
 
 import store
 from local_cluster import ROOT, execute, process_state, wait_until
+from record import PATIENCE
 from repair.test_room_for_repair import mount_tmpfs, move_stores
 from runs import ask
 from service_manager import ServiceManager
@@ -80,6 +81,67 @@ def test_donors_are_killed_while_they_move_their_stores(stranded, write):
         stranded.kill(donor, signal_number=signal.SIGTERM)
         assert daemon.returncode == -signal.SIGKILL and path.exists()
     check_program(stranded)
+
+
+@pytest.mark.parametrize("at_the_path", ["nothing", "a copy"])
+def test_a_keepers_store_does_not_take_the_place_of_one_that_has_served_since(stranded, at_the_path):
+    """A donor overlooks a keeper if it is of 0.6.1, or as here if its path is written in another way."""
+    path = stranded.paths["donor0"]
+    [keeper] = keepers_of(stranded.pid("donor0"))
+    stranded.kill("donor0")
+    execute(["mount", "-o", "remount,size=280M", path.parent])
+    if at_the_path == "a copy":
+        execute(["cp", f"/proc/{keeper}/fd/0", path])
+    stranded.configure("donor0", store=f"{path.parent}/./{path.name}")
+    stranded.revive("donor0")
+    stranded.resume("host0")
+    assert ask(stranded.program, "2 1") == RIGHT
+    stranded.await_two_copies()
+    stranded.kill("donor0")
+    kill_with_its_keeper(stranded, "donor1")
+
+    stranded.configure("donor0", store=path)
+    check = execute([*stranded.command_of("donor0"), "--check-config"], check=False)
+    assert check.returncode == 2 and f"process {keeper} holds it" in check.stderr
+    assert execute(stranded.command_of("donor0"), check=False).returncode == 1
+    os.kill(keeper, signal.SIGTERM)
+    wait_until(lambda: not process_state(keeper))
+    stranded.revive("donor0")
+    stranded.revive("donor1")
+    assert ask(stranded.program, "check") == RIGHT
+
+
+def test_a_backup_at_the_path_does_not_take_the_place_of_a_keepers_store(stranded):
+    path = stranded.paths["donor0"]
+    [keeper] = keepers_of(stranded.pid("donor0"))
+    execute(["cp", f"/proc/{keeper}/fd/0", stranded.memory / "backup"])
+    stranded.resume("host0")
+    assert ask(stranded.program, "2 1") == RIGHT
+    stranded.pause("host0")
+    wait_until(lambda: os.stat(f"/proc/{keeper}/fd/0").st_mtime > (stranded.memory / "backup").stat().st_mtime)
+    stranded.kill("donor0")
+    kill_with_its_keeper(stranded, "donor1")
+    execute(["mount", "-o", "remount,size=280M", path.parent])
+    execute(["cp", "--archive", stranded.memory / "backup", path])
+    check_program(stranded)
+
+
+def test_a_store_that_was_replaced_and_then_drained_gives_way(make_rig):
+    rig = make_rig(donors=3, donor_mib=128)
+    program = writer(rig, 0, "1 1")
+    spare = rig.add_donor(128)
+    rig.await_health()
+    identity = rig.report_of(spare)["identity"]
+    rig.kill(spare, signal_number=signal.SIGTERM)
+    rig.store(spare).replace(rig.store("donor0"))
+    wait_until(lambda: "another store has taken its place" in rig.logs()["donor0"])
+    [keeper] = keepers_of(rig.pid("donor0"))
+    wait_until(lambda: not store.holdings(Path(f"/proc/{keeper}/fd/0"))["copies"], PATIENCE, what="the drain")
+    rig.kill("donor0", signal_number=signal.SIGTERM)
+    rig.revive("donor0")
+    assert rig.report_of("donor0")["identity"] == identity
+    wait_until(lambda: not process_state(keeper), what="the keeper to end")
+    assert ask(program, "check") == RIGHT
 
 
 def test_another_user_cannot_pose_as_a_keeper(stranded):
