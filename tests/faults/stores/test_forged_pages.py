@@ -139,6 +139,20 @@ def test_a_forgery_that_nobody_has_read_is_no_reason_to_let_the_other_copy_go(ma
     assert ask(program, "check") == RIGHT, "status let the last right copy go"
 
 
+def test_three_copies_outlast_a_forgery_that_nobody_has_read_and_a_lost_store(make_rig):
+    rig = make_rig(donors=3, donor_mib=128)
+    rig.run_options["copies"] = 3
+    program = writer(rig, 0, "1 1", "check", "check")
+    rig.kill("donor0")
+    store.forge_pages(rig.store("donor0"))
+    await_down(rig, "donor0")
+    rig.revive("donor0")
+    rig.await_health()
+    rig.restart("donor1", empty=True)
+    rig.await_health()
+    assert ask(program, "check") == RIGHT
+
+
 def test_a_donor_that_returns_keeps_its_copies_until_the_ones_filled_from_a_forger_are_mended(make_rig):
     rig = make_rig(donors=2, donor_mib=128)
     program = writer(rig, 0, "1 1")
