@@ -15,6 +15,12 @@ So does a start that finds it there. At first it did not, and another model foun
   It trusts only a process of its own user that has the file open for writing, since anybody can get an `O_PATH` descriptor. The old objection, that a child would undo an `rm` just after a kill, does not apply: there is a keeper only when there is nothing to remove.
 - *A kill during the move at a stop.* Each piece is now written before it is punched out, and the new file is marked until it is whole. The next donor moves the rest.
 
+**A keeper can be stale.** A third model tested that fix, and found a loss that 0.6.1 did not have. A donor is killed, and goes back to 0.6.1, which overlooks the keeper and serves from a store at the path. After the next upgrade the donor went on from the keeper's old file.
+It hid the current store, or overwrote it if that had begun as a copy of the keeper's. With the other donor gone, the program's read never returned. A `store` that is spelt in another way does the same. And a store that an operator had replaced on purpose came back at every start, though it was drained.
+
+Now a store without copies gives way. If both have some, the keeper's wins only if the path's is no later, by mtime. Every release sets that at its start, and a donor sets its keeper's four times a second. So a backup that is restored with its date loses, as it should.
+Otherwise the donor refuses, and `--check-config` says so first. It cannot choose, because a plain `cp` of an old backup looks just like a store that has served, and the format has no count of starts that 0.6.1 would raise. A date that is set far back in between defeats this test.
+
 **What is left.** A file without a name lives only while some process has it open. So the store is still lost if:
 
 - Its keeper is killed too, as when a container ends, and systemd does not hold it.

@@ -30,6 +30,17 @@ If `state-dir` has changed, it looks beside the last one too. This also saves pr
 | A keeper process holds the files | Not built. It saves no more than a link does, and can be killed. With nameless files, its death and the daemon's would lose every program |
 | Each process has a second page table in its channel, and its key sealed by the host | Not built. It is the one design that survives any overwrite, and sealing answers the objection above. But it doubles the page tables, which are up to 11 GiB a host, and every write-back stores twice. Page keys would also come to depend on a key that is on disk and in backups |
 
+**What a third model then broke.** In each of these, 0.6.1 did better.
+
+| Steps | Outcome | Fix |
+|---|---|---|
+| Go back to 0.6.1, start a program, rename the state, upgrade | The second names brought back the older programs alone, and the new one was killed | They count only if the last daemon kept them up, by a bit in `kept_up` |
+| Stop in order, and copy the state to a new mount at the same path | The daemon tried to link across mounts, and did not start | A copy that is as late, and on another mount, stands |
+| Lose `identity-dir`, and remove the state as the daemon advises | The state came back, and so did the advice | They count only if the daemon could go on from them |
+| Remove the state from a full tmpfs | Its second names kept the room, and the daemon did not start | They are dropped before it takes its own |
+
+A state that was renamed, brought back, and then chosen by `state-dir` also passed for the later one, and the programs begun in between were killed. The second fix covers that.
+
 **What is left.** Programs are still lost if a backup is written into the files themselves, as by `dd` or a plain `cp`, or if the second names are lost too. There are none if `state-dir` is a mount of its own, and 0.6.1 makes none.
 
 **Tests.** `tests/faults/hosts/test_second_names.py`. The older tests of this bug now remove the second names first. So does `test_such_a_program_keeps_its_pages`, which is still expected to fail.
