@@ -35,3 +35,8 @@ So the daemon needed no new rule. `exec` reads the token from the bundle, and co
 | **Extended resources in the node's status, and a policy that ties annotations to them** | No code. A kubelet can clear them when it starts, so a loop offers them every 30 s |
 
 The policy demands `farfence/containers`. Otherwise a sidecar, or a debugger's container, would reserve the same amount again, uncounted.
+
+## The kubelet in a guest
+
+A kubelet changes a machine's settings and cgroups, so it runs only in QEMU. One boot's kernel crashed with garbled flags just after a `cmpxchg16b`, so that guest's processor now lacks the instruction.
+On a machine with ten runnable threads for each core, the pod was still reading its 96 MiB back after seven minutes, and the API server then timed out. It was using the processor, and printed no wrong byte. A stall of farfence's own was not ruled out there. Under `ctr`, without the emulator, the same steps passed in 29 s.
