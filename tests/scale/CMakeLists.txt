@@ -2,7 +2,7 @@
 set(donor ${PROJECT_SOURCE_DIR}/src/donor)
 add_executable(fleet_model
   model/donor_node.cpp model/host_node.cpp model/layout.cpp model/main.cpp model/network.cpp model/paging.cpp
-  model/world.cpp
+  model/upsets.cpp model/world.cpp
   ${donor}/credit.cpp ${donor}/demand.cpp ${donor}/directory.cpp ${donor}/donor.cpp ${donor}/rescuer.cpp ${donor}/syncer.cpp
   ${donor}/auditor.cpp ${donor}/joining.cpp ${donor}/streams.cpp ${donor}/taker.cpp)
 target_include_directories(fleet_model BEFORE PRIVATE model/hollow .)

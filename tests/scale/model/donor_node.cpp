@@ -9,14 +9,22 @@ DonorNode::DonorNode(Network& its_network, Node& its_node, const donor::DonorCon
     : Task(its_network.timeline),
       Socket(its_network, its_node),
       store(its_node.number, capacity_extents),
-      donor_(config, store),
+      donor_(std::in_place, config, store),
       paced_(paced) {
-  if (paced) node.gauge.report_to([this](double rate) { donor_.set_link_rate(rate); });
+  if (paced) node.gauge.report_to([this](double rate) { donor_->set_link_rate(rate); });
   node.listener = this;
   wake();
 }
 
-Instant DonorNode::step(Instant now) { return node.dead ? kNever : donor_.tick(now, caller_, *this); }
+void DonorNode::restart() {
+  const donor::DonorConfig config = donor_->config();
+  store.restart();
+  donor_.emplace(config, store);
+  node.dead = false;
+  wake();
+}
+
+Instant DonorNode::step(Instant now) { return node.dead ? kNever : donor_->tick(now, caller_, *this); }
 
 void DonorNode::receive(const Arrival& arrival, Instant now) {
   if (arrival.traffic == Traffic::bulk) return bulk_.add(arrival, now);
@@ -43,7 +51,7 @@ net::Request DonorNode::request_in(const Arrival& arrival) {
 
 void DonorNode::serve(const net::Request& request, Traffic traffic, Instant now, Instant done) {
   sends_at = done;
-  if (donor_.handle(request, traffic, now, *this)) wake();
+  if (donor_->handle(request, traffic, now, *this)) wake();
   sends_at = {};
 }
 
@@ -55,7 +63,7 @@ void DonorNode::reply(const net::ReturnPath& path, Bytes head, Bytes payload) {
 void DonorNode::Caller::receive(const Arrival& arrival, Instant now) {
   threads.run(kDonorCopy.of(arrival.message.size() / kPageBytes), now);
   sends_at = threads.free_at();
-  owner.donor_.on_reply(arrival.from.node.address(), arrival.message, now);
+  owner.donor_->on_reply(arrival.from.node.address(), arrival.message, now);
   owner.wake();
 }
 

@@ -15,11 +15,13 @@ class DonorNode final : private Task, private Socket, private donor::Responder {
   DonorNode(Network& its_network, Node& its_node, const donor::DonorConfig& config, uint32_t capacity_extents,
             bool paced);
 
-  [[nodiscard]] std::string_view name() const { return donor_.config().name.view(); }
+  [[nodiscard]] std::string_view name() const { return donor_->config().name.view(); }
   [[nodiscard]] Duration worked() const {
     return readers_.worked + control_.worked + bulk_.threads.worked + caller_.threads.worked;
   }
-  void forget(const DonorNode& dead) { donor_.forget_donor(dead.node.address()); }
+  void forget(const DonorNode& dead) { donor_->forget_donor(dead.node.address()); }
+  // With its store.
+  void restart();
 
   using Socket::node;
   donor::Store store;
@@ -44,7 +46,7 @@ class DonorNode final : private Task, private Socket, private donor::Responder {
 
     explicit Bulk(DonorNode& its_owner) : Task(its_owner.network.timeline), owner(its_owner) {}
     [[nodiscard]] Instant free_at() const {
-      return std::max(threads.free_at(), owner.donor_.bulk_held_until());
+      return std::max(threads.free_at(), owner.donor_->bulk_held_until());
     }
     void add(const Arrival& arrival, Instant now);
     void serve(const net::Request& request, Instant now);
@@ -62,7 +64,7 @@ class DonorNode final : private Task, private Socket, private donor::Responder {
   net::Request request_in(const Arrival& arrival);
   void serve(const net::Request& request, Traffic traffic, Instant now, Instant done);
 
-  donor::Donor donor_;
+  std::optional<donor::Donor> donor_;
   bool paced_;
   Caller caller_{*this};
   Bulk bulk_{*this};

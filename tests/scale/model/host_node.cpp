@@ -8,8 +8,6 @@
 namespace farfence::scale {
 namespace {
 
-constexpr uint64_t kTicket = 1;
-
 host::FleetOptions for_host(Task& host, host::FleetOptions options) {
   options.incarnation = kIncarnation;
   options.wake = [&host] { host.wake(); };
@@ -25,7 +23,7 @@ Process::Process(HostNode& host, uint32_t extents, size_t copies)
       extents_(extents),
       replicas_(Mapping::zeroed(sizeof(host::PartitionRecord)), Fd(), host.fleet),
       repair_(replicas_.map, replicas_.grants, host.fleet, *this) {
-  replicas_.record.ticket = kTicket;
+  replicas_.record.ticket = wire::kTicketsOfProcess * (host.processes.size() + 1);
   replicas_.record.extra_copies = copies - kLeastCopies;
   wake();
 }
@@ -86,6 +84,7 @@ HostNode::HostNode(Network& its_network, host::FleetOptions options, bool paced)
 }
 
 Instant HostNode::step(Instant now) {
+  if (now < node.processor.free_at()) return node.processor.free_at();
   const Instant due = fleet.tick(*this, now);
   if (std::exchange(announced_, fleet.revision()) != announced_) {
     for (Process& process : processes) process.wake();
@@ -94,7 +93,8 @@ Instant HostNode::step(Instant now) {
 }
 
 void HostNode::receive(const Arrival& arrival, Instant now) {
-  fleet.on_reply(arrival.from.node.address(), arrival.message, now);
+  fleet.on_reply(arrival.from.node.address(), arrival.message,
+                 arrival.traffic == Traffic::control ? now : arrival.at);
   wake();
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/units.h"
 #include "model/layout.h"
+#include "model/upsets.h"
 
 namespace farfence::scale {
 namespace {
@@ -278,14 +279,19 @@ int main(int argc, char** argv) try {
   std::string change;
   Duration limit = 1h;
   unsigned changes = 150;
+  scale::Upset upset;
 
-  CLI::App app("A model of a large fleet in which one donor dies, or one joins, or many come and go.");
+  CLI::App app(
+      "A model of a large fleet in which one donor dies, or one joins, or many come and go, or which is "
+      "upset.");
   app.option_defaults()->always_capture_default();
-  app.add_option("change", change)->required()->check(CLI::IsMember({"kill", "join", "age"}));
+  app.add_option("change", change)
+      ->required()
+      ->check(CLI::IsMember({"kill", "join", "age", "overload", "start", "restart"}));
   app.add_option("--seed", options.seed);
   app.add_option("--hosts", options.hosts)->check(CLI::Range(1, 20'000));
   app.add_option("--donors", options.donors)->check(CLI::Range(3, 2000));
-  app.add_option("--processes", options.processes, "On each host")->check(CLI::PositiveNumber);
+  app.add_option("--processes", options.processes, "On each host");
   app.add_option("--writing-scans", options.writing_scans, "On each host");
   app.add_option("--reading-scans", options.reading_scans, "On each host");
   app.add_option("--rewriting-scans", options.rewriting_scans, "On each host");
@@ -302,6 +308,11 @@ int main(int argc, char** argv) try {
       ->check(CLI::Range(2U, UINT32_MAX));
   app.add_option("--earlier-deaths", options.earlier_deaths,
                  "Each is repaired before the next. They spare the first rack, so the last room is there");
+  app.add_option("--donors-cores", options.donors_cores, "Each one's share. Zero is no limit");
+  app.add_option("--hosts-cores", options.hosts_cores, "Likewise");
+  app.add_option("--donors-keep", upset.donors_keep, "For overload: the part of that which they keep")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--hosts-keep", upset.hosts_keep, "Likewise")->check(CLI::PositiveNumber);
   app.add_flag("--uneven", options.uneven, "Processes' sizes are log-normal, up to 7.5 groups");
   app.add_flag("--hasten", options.haste.on,
                "Page in long messages, but for the twentieth of each second that is timed");
@@ -313,11 +324,18 @@ int main(int argc, char** argv) try {
   scale::add_quantity(app, "--settle", options.settling, parse_duration,
                       "Rebalance for this long before the load begins [0s]");
   scale::add_quantity(app, "--warm-up", options.warm_up, parse_duration, "Under load [300ms]");
+  scale::add_quantity(app, "--lasts", upset.lasts, parse_duration, "An overload, or a restart [5s]");
   scale::add_quantity(app, "--limit", limit, parse_duration, "Stop this long after the change [1h]");
   CLI11_PARSE(app, argc, argv);
 
   spdlog::set_level(spdlog::level::warn);
-  scale::print(change == "age" ? scale::age(options, changes, limit) : scale::run(change, options, limit));
+  if (change == "age") {
+    scale::print(scale::age(options, changes, limit));
+  } else if (change == "kill" || change == "join") {
+    scale::print(scale::run(change, options, limit));
+  } else {
+    scale::print(scale::recover_from(change, upset, options, limit));
+  }
   return 0;
 } catch (const std::exception& error) {
   fmt::print(stderr, "fleet_model: {}\n", error.what());

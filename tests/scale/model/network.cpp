@@ -9,6 +9,8 @@ void Network::carry(Socket& from, Socket& to, Traffic traffic, Bytes head, Bytes
   if (from.node.dead) return;
   const size_t size = head.size() + payload.size();
   Volume& volume = sent[static_cast<size_t>(wire::header_of(head).kind)];
+  from.node.processor.spend(kCrowdedMessage.of(size / kPageBytes), timeline.now());
+  ++messages;
   ++volume.messages;
   volume.bytes += size;
   if (spare_.empty()) spare_.push_back(&packets_.emplace_back(*this));
@@ -17,7 +19,8 @@ void Network::carry(Socket& from, Socket& to, Traffic traffic, Bytes head, Bytes
   packet.from = &from;
   packet.to = &to;
   packet.traffic = traffic;
-  packet.left = packet.queued = false;
+  packet.left = packet.queued = packet.through = false;
+  packet.arrived = kNever;
   packet.size = size;
   packet.request_took = request_took;
   packet.head.assign(head.begin(), head.end());
@@ -49,23 +52,33 @@ void Network::advance(Packet& packet, Instant now) {
   Node& node = packet.to->node;
   if (!node.dead) {
     const auto through = std::exchange(packet.queued, true) ? now : node.link.arrive(packet.size, now, now);
-    if (!through) {
+    if (!through || (!packet.through && node.processor.is_full())) {
       ++dropped;
     } else if (*through > now) {
       return timeline.schedule(packet, *through);
+    } else if (!std::exchange(packet.through, true) && node.processor.is_limited()) {
+      packet.arrived = now;
+      return node.processor.await_turn(packet);
     } else {
-      const uint32_t peer = packet.from->node.number;
-      if (packet.traffic == Traffic::bulk && packet.request_took) {
-        node.gauge.on_reply_received(node.transits[peer], peer, now - packet.stamp, packet.size, now);
-      } else if (packet.traffic == Traffic::bulk) {
-        node.gauge.on_request_received(node.path_rates[peer], peer, packet.echo, packet.size, now);
-      }
-      packet.to->receive(
-          {*packet.from, packet.traffic, pad(packet.head, packet.size), packet.head, now - packet.stamp},
-          now);
+      deliver(packet, now);
     }
   }
   spare_.push_back(&packet);
+}
+
+void Network::deliver(Packet& packet, Instant now) {
+  Node& node = packet.to->node;
+  const uint32_t peer = packet.from->node.number;
+  const Instant arrived = std::min(packet.arrived, now);
+  const Duration on_the_way = arrived - packet.stamp;
+  if (packet.traffic == Traffic::bulk && packet.request_took) {
+    node.gauge.on_reply_received(node.transits[peer], peer, on_the_way, packet.size, arrived);
+  } else if (packet.traffic == Traffic::bulk) {
+    node.gauge.on_request_received(node.path_rates[peer], peer, packet.echo, packet.size, arrived);
+  }
+  node.processor.spend(kCrowdedMessage.of(packet.size / kPageBytes), now);
+  packet.to->receive(
+      {*packet.from, packet.traffic, pad(packet.head, packet.size), packet.head, on_the_way, arrived}, now);
 }
 
 }  // namespace farfence::scale

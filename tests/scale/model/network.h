@@ -7,7 +7,7 @@
 
 #include <deque>
 
-#include "model/timeline.h"
+#include "model/processor.h"
 #include "net/injected_link.h"
 #include "net/link_gauge.h"
 #include "wire/messages.h"
@@ -15,12 +15,13 @@
 namespace farfence::scale {
 
 struct Node {
-  Node(uint32_t node_number, net::LinkInjection injection, uint64_t ceiling)
-      : number(node_number), link(injection), gauge(ceiling) {}
+  Node(uint32_t node_number, Timeline& timeline, net::LinkInjection injection, uint64_t ceiling)
+      : number(node_number), processor(timeline), link(injection), gauge(ceiling) {}
 
   [[nodiscard]] Address address() const { return {.ip = number, .port = 1}; }
 
   uint32_t number;  // From 1.
+  Processor processor;
   net::InjectedLink link;
   net::LinkGauge gauge;
   // By the other node's number.
@@ -36,6 +37,7 @@ struct Arrival {
   Bytes message;  // Its pages are rubbish.
   Bytes head;     // Without them.
   Duration on_the_way;
+  Instant at;  // It may have waited for the processor since.
 };
 
 // What was sent, by everyone, of one kind of message.
@@ -49,7 +51,7 @@ class Network {
   // `ceiling` is what nodes are told of their links, if not zero.
   Network(net::LinkInjection injection, uint64_t ceiling) : injection_(injection), ceiling_(ceiling) {}
 
-  Node& add_node() { return nodes_.emplace_back(nodes_.size() + 1, injection_, ceiling_); }
+  Node& add_node() { return nodes_.emplace_back(nodes_.size() + 1, timeline, injection_, ceiling_); }
   Node& node_at(Address address) { return nodes_[address.ip.v4() - 1]; }
   // For a reply, `request_took` is its request's time on the way.
   void carry(Socket& from, Socket& to, Traffic traffic, Bytes head, Bytes payload,
@@ -59,6 +61,7 @@ class Network {
 
   Timeline timeline;
   std::array<Volume, UINT8_MAX> sent{};
+  uint64_t messages = 0;  // Ever.
   uint64_t dropped = 0;
 
  private:
@@ -72,17 +75,20 @@ class Network {
     Socket* from = nullptr;
     Socket* to = nullptr;
     Traffic traffic{};
-    bool left = false;    // Its sender.
-    bool queued = false;  // On the receiver's link.
+    bool left = false;     // Its sender.
+    bool queued = false;   // On the receiver's link.
+    bool through = false;  // That link.
     size_t size = 0;
     std::optional<Duration> request_took;
-    Instant stamp{};  // As in an envelope.
+    Instant arrived = kNever;  // If it waits for the processor.
+    Instant stamp{};           // As in an envelope.
     net::QueueEcho echo;
     std::vector<std::byte> head;
   };
 
   void depart(Packet& packet, Instant now);
   void advance(Packet& packet, Instant now);
+  void deliver(Packet& packet, Instant now);
 
   net::LinkInjection injection_;
   uint64_t ceiling_;

@@ -1,11 +1,13 @@
-// What the daemons' work costs, and the threads that it waits for. Each thread has a core of its own.
+// What the daemons' work costs, and the threads that it waits for. Each thread has a core of its own, unless
+// its node is short of them.
 // The costs were measured on AMD guests: journal/fleet-model.md.
 #pragma once
 
 #include <algorithm>
+#include <deque>
 #include <vector>
 
-#include "base/time.h"
+#include "model/timeline.h"
 
 namespace farfence::scale {
 
@@ -22,6 +24,8 @@ inline constexpr Cost kDonorRead{8700ns, 830ns};
 inline constexpr Cost kDonorCopy{8700ns, 1350ns};  // A write, or taking in a pull.
 inline constexpr Cost kHostMiss{16us, 0us};
 inline constexpr Cost kHostScan{0us, 5500ns};  // Either way.
+// To send or receive any message on a crowded machine, where each wakes a thread: journal/light-hosts.md.
+inline constexpr Cost kCrowdedMessage{25us, 1us};
 
 inline constexpr size_t kDonorReaders = 12;
 inline constexpr size_t kDonorBulkThreads = 8;
@@ -47,6 +51,38 @@ class Threads {
 
  private:
   std::vector<Instant> free_at_;
+};
+
+// A node's part of the cores. If that is limited, all that the node receives waits its turn in one socket.
+class Processor final : private Task {
+ public:
+  using Task::Task;
+
+  [[nodiscard]] bool is_limited() const { return cores != 0; }
+  [[nodiscard]] bool is_full() const { return waiting_.size() >= kMostWaiting; }
+  // When a thread that reads its socket first may next do anything else.
+  [[nodiscard]] Instant free_at() const { return waiting_.empty() ? free_at_ : free_at_ + 1ms; }
+
+  void spend(Duration work, Instant now) {
+    if (is_limited()) free_at_ = std::max(free_at_, now) + std::chrono::round<Duration>(work / cores);
+  }
+  void await_turn(scale::Event& message) {
+    waiting_.push_back(&message);
+    wake(free_at_);
+  }
+
+  double cores = 0;
+
+ private:
+  static constexpr size_t kMostWaiting = 30'000;
+
+  Instant step(Instant now) override {
+    for (; !waiting_.empty() && now >= free_at_; waiting_.pop_front()) waiting_.front()->happen(now);
+    return waiting_.empty() ? kNever : free_at_;
+  }
+
+  std::deque<scale::Event*> waiting_;
+  Instant free_at_{};
 };
 
 }  // namespace farfence::scale

@@ -9,7 +9,6 @@
 namespace farfence::scale {
 namespace {
 
-constexpr Duration kStartUp = 2s;      // Over which hosts start, and then processes.
 constexpr uint64_t kBoundless = 1000;  // A donor that believes its link this much faster paces nobody.
 
 // They add up to about `extents`.
@@ -28,7 +27,7 @@ std::vector<uint32_t> uneven_sizes(uint64_t count, uint64_t extents, double larg
 
 }  // namespace
 
-World::World(const WorldOptions& options)
+World::World(const WorldOptions& options, Duration hosts_start_over)
     : network(options.link, options.told ? options.link.bits_per_second : 0),
       paging{.haste = options.haste},
       options_(options) {
@@ -40,10 +39,16 @@ World::World(const WorldOptions& options)
     fleet.seeds = {donors[0].node.address()};
     fleet.random_seed = dice.next();
     hosts.emplace_back(network, std::move(fleet), options.paced).wake();
-    run_for(kStartUp / options.hosts);
+    hosts.back().node.processor.cores = options.hosts_cores;
+    run_for(hosts_start_over / options.hosts);
   }
   run_for(100ms);
-  start_processes();
+  if (options.processes != 0) start_processes();
+}
+
+void World::ration_cores(double of_donors, double of_hosts) {
+  for (DonorNode& donor : donors) donor.node.processor.cores = of_donors * options_.donors_cores;
+  for (HostNode& host : hosts) host.node.processor.cores = of_hosts * options_.hosts_cores;
 }
 
 void World::grant_empty_copies() {
@@ -52,6 +57,7 @@ void World::grant_empty_copies() {
 
 DonorNode& World::add_donor() {
   Node& node = network.add_node();
+  node.processor.cores = options_.donors_cores;
   const Name name = Name::from(fmt::format("donor{}", donors.size()));
   const donor::DonorConfig config{
       .name = name,
@@ -87,6 +93,7 @@ void World::start_processes() {
 }
 
 void World::start_paging() {
+  if (options_.processes == 0) return;
   Dice dice(options_.seed, 1);
   const auto weight_of = [&](const Process& process) {
     return options_.skewed ? process.misses_per_second : 1;
@@ -182,6 +189,14 @@ std::vector<double> World::loads() const {
   for (double& load : loads) load /= mean;
   std::ranges::sort(loads);
   return loads;
+}
+
+uint64_t World::donors_shunned() const {
+  const auto live = std::ranges::count_if(donors, [](const DonorNode& donor) { return !donor.node.dead; });
+  uint64_t count = 0;
+  for (const HostNode& host : hosts)
+    count += std::max<ptrdiff_t>(live - std::ranges::count_if(host.fleet.view(), &host::DonorView::sound), 0);
+  return count;
 }
 
 uint64_t World::copies_made() const {

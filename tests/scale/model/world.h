@@ -26,15 +26,22 @@ struct WorldOptions {
   Duration settling{};  // For rebalancing, before the load begins.
   Duration warm_up = 300ms;
   Haste haste;
+  // What each node has of the processors. Zero is no limit.
+  double donors_cores = 0;
+  double hosts_cores = 0;
   bool paced = true;
   bool told = true;  // Nodes have their links' rate as a ceiling.
 };
 
+inline constexpr Duration kStartUp = 2s;  // Over which hosts start, and then processes.
+
 // A fleet whose processes have committed and written all their memory.
 class World {
  public:
-  explicit World(const WorldOptions& options);
+  explicit World(const WorldOptions& options, Duration hosts_start_over = kStartUp);
 
+  // Gives each node that part of its usual processor time.
+  void ration_cores(double of_donors, double of_hosts);
   void start_paging();
   void run_for(Duration time) { network.timeline.run_for(time); }
   DonorNode& add_donor();
@@ -53,6 +60,8 @@ class World {
   // Each of the live donors' loads over their mean, in ascending order.
   [[nodiscard]] std::vector<double> loads() const;
   [[nodiscard]] uint64_t copies_made() const;  // By repairs and moves.
+  // Of all pairs of a host and a live donor.
+  [[nodiscard]] uint64_t donors_shunned() const;
   // Asks the donors' stores about every extent.
   [[nodiscard]] uint64_t extents_short_of_copies();
 

@@ -48,10 +48,11 @@ class Store {
     return exists(key) && filling(key) == nullptr;
   }
 
+  void restart() { ++restarts_; }
   void set_draining(bool draining) { draining_ = draining; }
   [[nodiscard]] bool draining() const { return draining_; }
   [[nodiscard]] uint64_t identity() const { return identity_; }
-  [[nodiscard]] uint64_t generation(const CallerId& /*owner*/) const { return identity_; }
+  [[nodiscard]] uint64_t generation(const CallerId& /*owner*/) const { return identity_ + (restarts_ << 40); }
   static wire::Losses losses(const CallerId& /*owner*/) { return {}; }
   [[nodiscard]] uint32_t capacity_extents() const { return capacity_; }
   [[nodiscard]] static uint32_t coming_extents() { return 0; }
@@ -139,7 +140,7 @@ class Store {
     return {.copy = item.copy, .later = item.wanted};
   }
 
-  // No upkeep, no restart and no absent host are modelled.
+  // No upkeep and no absent host are modelled.
   static bool make_writable(const CopyKey& /*key*/) { return true; }
   static bool forget_foreign_pages(const CallerId& /*owner*/, const wire::Sync& /*sync*/) { return true; }
   static void add_rescue(const wire::Absentee& /*host*/, uint64_t /*ticket*/, wire::CopyId /*clone_of*/ = 0) {
@@ -182,6 +183,7 @@ class Store {
   }
 
   uint64_t identity_;
+  uint64_t restarts_ = 0;
   uint32_t capacity_;
   uint32_t committed_ = 0;
   bool born_full_ = true;
