@@ -98,7 +98,7 @@ no order or call meets a discarded page that is not yet listed. The frames stay 
 
 - A donor that is short of memory counts towards the ceiling at the size that it can back, and at its configured size once it is down.
 - Before a refusal, the host waits 200 ms for a donor that is down.
-- After a read has gone to the other copy, later reads avoid the first donor until it answers a heartbeat.
+- After a read has gone to the other copy, later reads avoid the first donor until it answers a heartbeat, or anything if no heartbeat can be spared.
 - A host that was cut off starts the 3 s of grace again when it gets back in touch.
 - A sync moves pages only from donor to donor. The audit that follows a change of generation covers restarts, old stores and damaged pages.
 - If a donor holds more copies than the host wants, the host asks for its list and frees the surplus.

@@ -28,4 +28,4 @@ What is left is four or five wake-ups for each miss, in the program, the host an
 
 In the run of the older build that followed, programs made 52 accesses a second on 28.7 cores, and the threads that send heartbeats took 12 of them. This build does the same with 200 hosts and
 40 donors on eight CPUs: in six minutes a host called donors silent, and then up, 20,000 times. By reading, once an answer takes over 10 ms each host repeats its heartbeat to each donor
-every 10 ms, which keeps the donors slow. That is probably why programs did not warm on a slower guest. The gap [now grows](overload.md).
+every 10 ms, which keeps the donors slow. That is probably why programs did not warm on a slower guest. The gap [now grows](overload.md), and [the total is bounded](staying-calm.md).

@@ -17,6 +17,9 @@ constexpr uint32_t kHearsayAttempts = 6;
 constexpr uint32_t kCallsBeforeDoubt = 7;  // They take three seconds.
 // In a larger fleet, only about so many of the other donors are asked for their lists, besides the seeds.
 constexpr uint64_t kListsAsked = 16;
+// Of the calls to all donors that are repeated before their usual interval.
+constexpr Duration kRepeatGap = 50ms;
+constexpr int kRepeatBurst = 128;
 
 }  // namespace
 
@@ -152,10 +155,17 @@ std::vector<Directory::Call> Directory::take_due(Instant now) {
       peers_.erase(address);
       continue;
     }
-    const uint64_t lot = scramble(address.digest() ^ scramble(self_.digest())) % peers_.size();
-    calls.push_back({address, peer.digest, own_.version, peer.seed || lot < kListsAsked});
+    const uint64_t lot = scramble(address.digest() ^ scramble(self_.digest()));
+    const Duration interval = peer.seed ? kSeedInterval : kPeerInterval;
+    if (peer.unanswered != 0 && now < peer.called + interval &&
+        !repeats_.take(kRepeatGap, kRepeatBurst, now)) {
+      call_at(peer, now + kSeedInterval);
+      continue;
+    }
+    calls.push_back({address, peer.digest, own_.version, peer.seed || lot % peers_.size() < kListsAsked});
+    peer.called = now;
     const Duration backoff = kFirstRetry * (1 << std::min(peer.unanswered++, 10U));
-    call_at(peer, now + std::min(backoff, peer.seed ? kSeedInterval : kPeerInterval));
+    call_at(peer, now + std::min(backoff + Duration(lot % (backoff / 8).count()), interval));
   }
   return calls;
 }

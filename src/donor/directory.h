@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "base/time.h"
+#include "base/token_bucket.h"
 #include "members/members.h"
 #include "wire/messages.h"
 
@@ -86,6 +87,7 @@ class Directory {
     uint32_t unanswered = 0;
     uint64_t digest = 0;
     Instant heard{};
+    Instant called{};
     Instant due{};
   };
 
@@ -109,6 +111,7 @@ class Directory {
   uint64_t digest_ = 0;
   std::atomic<uint64_t> drains_ = 0;
   std::set<std::pair<Instant, Address>> calls_;  // Each peer, by when it is due.
+  TokenBucket repeats_;
 };
 
 }  // namespace farfence::donor

@@ -116,6 +116,10 @@ bool Rescuer::ask_peers(Instant now, Sender& sender) {
     if (peer.answer) continue;
     peer.unanswered_since = was_asking ? std::min(peer.unanswered_since, now) : now;
     waiting |= now - peer.unanswered_since < wire::kDonorDownAfter;
+    // Ever more seldom, since it may only be behind.
+    if (peer.asked_at >= survey_->began && now - peer.asked_at < (peer.asked_at - survey_->began) / 4)
+      continue;
+    peer.asked_at = now;
     writer_.clear().put(header).put(survey_->host).put_all<uint64_t>(tickets);
     writer_.put(wanted_of(peer, now));
     sender.send(address, Traffic::bulk, writer_.bytes(), {});

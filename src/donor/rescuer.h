@@ -28,6 +28,7 @@ class Rescuer {
  private:
   using Domains = std::set<uint32_t>;
   struct Peer {
+    Instant asked_at{};
     Instant unanswered_since = kNever;
     std::optional<wire::Surveyed> answer;  // To the survey under way.
     uint32_t domain = 0;                   // Its digest.

@@ -80,7 +80,7 @@ target_link_libraries(farfence_pager PUBLIC
   farfence_cache farfence_crypto farfence_room farfence_wire absl::btree absl::flat_hash_map absl::inlined_vector
   absl::node_hash_map)
 farfence_unit_test(fleet_test SOURCES fleet/fleet_test.cpp fleet/groups_test.cpp fleet/pulse_test.cpp
-  state/recorded_address_test.cpp
+  fleet/watch_test.cpp state/recorded_address_test.cpp
   LIBRARIES farfence_pager)
 farfence_unit_test(extent_map_test SOURCES replicas/extent_map_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(pool_test SOURCES pools/pool_test.cpp LIBRARIES farfence_pager)

@@ -20,6 +20,7 @@ constexpr size_t kMaxPartialReplies = 64;
 constexpr size_t kMaxWaitingRequests = 16;
 constexpr Duration kMaxWait = 1s;
 // A port repeats its handshake step on a send, but no sooner than the first; without sends, after the second.
+// Both grow while the listener does not answer.
 constexpr Duration kLeastStepGap = 2ms;
 constexpr Duration kStepRetry = 50ms;
 // Of a restarted listener's sockets, only the one at its address is where it was, so requests to the others
@@ -46,6 +47,7 @@ struct Route {
   ByTraffic<LaneCounters> lanes;
   uint64_t step_token = 0;
   Instant step_sent_at{};
+  Instant steps_began = kNever;  // Of those that are unanswered.
   std::deque<WaitingRequest> waiting;
   Instant probe_at = kNever;
   MissedReplies missed;
@@ -53,6 +55,9 @@ struct Route {
   Flow main_flow;  // To the listener's address.
   Flow bulk_flow;
 
+  [[nodiscard]] Duration step_backoff() const {
+    return (step_sent_at - std::min(steps_began, step_sent_at)) / 2;
+  }
   Flow& flow_of(Traffic traffic) { return traffic == Traffic::bulk ? bulk_flow : main_flow; }
   [[nodiscard]] OwnHistory* history_of(Traffic traffic) const {
     return makes_history(traffic) ? peer.history() : nullptr;
@@ -185,6 +190,7 @@ class UdpCallerPort final : public CallerPort, Gate {
     for (auto& [address, route] : seat_.by_address) {
       route->waiting.clear();
       route->step_sent_at = {};
+      route->steps_began = kNever;
       route->probe_at = kNever;
     }
     flows_.reset();
@@ -262,6 +268,7 @@ class UdpCallerPort final : public CallerPort, Gate {
     route.missed = {};
     route.main_flow.doubt = route.bulk_flow.doubt = {};
     route.step_sent_at = {};
+    route.steps_began = kNever;
     for (const WaitingRequest& request : route.waiting) send_now(route, request.traffic, request.message, {});
     route.waiting.clear();
     return true;
@@ -385,19 +392,24 @@ class UdpCallerPort final : public CallerPort, Gate {
   void retry_handshake(Route& route, Instant now) {
     std::erase_if(route.waiting, [&](const WaitingRequest& request) { return request.expires_at <= now; });
     if (route.waiting.empty() || join_session(route)) return;
-    flows_->on_request(route.main_flow, route.listener.ip);
-    send_step_unless_recent(route);
-    chase_at_ = std::min(chase_at_, now + kStepRetry);
+    const auto due = [&] { return route.step_sent_at + std::max(kStepRetry, route.step_backoff()); };
+    if (now >= due()) {
+      flows_->on_request(route.main_flow, route.listener.ip);
+      send_step(route);
+    }
+    chase_at_ = std::min(chase_at_, due());
   }
 
   void send_step_unless_recent(Route& route) {
-    if (clock_now() - route.step_sent_at >= kLeastStepGap) send_step(route);
+    const Duration gap = std::clamp(route.step_backoff(), kLeastStepGap, kStepRetry);
+    if (clock_now() - route.step_sent_at >= gap) send_step(route);
   }
 
   void send_step(Route& route) {
     const HandshakeDatagram step = route.peer.next_step();
     route.step_token = step.envelope.token;
     route.step_sent_at = clock_now();
+    route.steps_began = std::min(route.steps_began, route.step_sent_at);
     UdpSocket& socket = socket_for(route, Traffic::control);
     socket.set_class(Traffic::control);
     socket.send(route.listener, step.bytes());
@@ -418,6 +430,7 @@ class UdpCallerPort final : public CallerPort, Gate {
     for (auto& [address, route] : seat_.by_address) {
       if (route->step_token != envelope.token) continue;
       flows_->on_answer(route->main_flow, inbox_.socket());
+      route->steps_began = kNever;
       if (route->peer.advance(piece)) send_step(*route);
       join_session(*route);
     }

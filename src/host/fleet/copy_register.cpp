@@ -92,7 +92,8 @@ Instant CopyRegister::send(Address donor, Outgoing& outgoing, uint64_t& last_req
   if (now >= listing_->due) {
     outgoing.add(donor, Traffic::bulk, {.kind = wire::Kind::list, .id = listing_->request})
         .put(wire::List{listing_->after});
-    listing_->due = now + kListPatience;
+    listing_->sendings.add(now);
+    listing_->due = now + kListPatience + listing_->sendings.backoff();
   }
   return listing_->due;
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "host/link/outgoing.h"
+#include "host/link/retries.h"
 #include "host/state/records.h"
 
 namespace farfence::host {
@@ -61,6 +62,7 @@ class CopyRegister {
     uint64_t since = 0;  // It shows every copy that had left the register by this request.
     wire::CopyId after = 0;
     uint64_t request = 0;  // For the next part. Zero until that is asked for.
+    Sendings sendings;
     Instant due{};
     absl::btree_set<wire::CopyId> freed;  // Since that request, so perhaps after its answer.
   };

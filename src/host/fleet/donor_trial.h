@@ -17,8 +17,8 @@ inline constexpr Duration kLongestWaitForDonor = 500ms;
 // that leave together. A queue delays them all alike, however long it is, and only a slow link draws them
 // apart. So a lap is *quick* if its answers come close together, and none is too late to be of use.
 //
-// An overdue lap is followed by empty messages, which add no load. An answer to one says that the rest of the
-// lap is lost.
+// An overdue lap is followed by empty messages, ever further apart. An answer to one says that the rest of
+// the lap is lost.
 class Laps {
  public:
   static constexpr size_t kMessages = 3;
@@ -42,26 +42,32 @@ class Laps {
   [[nodiscard]] uint64_t id() const { return id_; }
   // When that one left, or never.
   [[nodiscard]] Instant left_at() const { return left_at_; }
+  [[nodiscard]] Instant sent_at() const { return sent_at_; }
   void on_sent(uint64_t id, Instant now) {
     id_ = id;
+    sent_at_ = now;
     left_at_ = std::min(left_at_, now);
     ++tally_.sendings;
-    due_ = now + kOverdueAfter;
+    due_ = now + (++sendings_ < kQuickSendings ? kOverdueAfter : std::min((now - left_at_) / 2, kLongestGap));
   }
+  // Sendings are counted as well as time, so that a host that was itself paused blames nobody.
+  [[nodiscard]] bool goes_unanswered() const { return sendings_ >= kQuickSendings && tally_.sendings != 0; }
 
-  void on_answer(size_t pages, Instant arrived) {
+  // Whether a lap has ended that was quick, and met no long queue either.
+  bool on_answer(size_t pages, Instant arrived) {
     if (pages != 0) {
       if (answers_++ == 0) first_answer_ = arrived;
       spread_ = arrived - first_answer_;
-      if (answers_ < kMessages) return;
+      if (answers_ < kMessages) return false;
     }
-    const bool in_time = arrived - std::exchange(left_at_, kNever) < kLongestWaitForDonor;
-    const bool quick =
-        in_time && answers_ > 1 && spread_ < slow_page_ * static_cast<int>((answers_ - 1) * kPagesEach);
+    const Duration time = arrived - std::exchange(left_at_, kNever);
+    const bool quick = time < kLongestWaitForDonor && answers_ > 1 &&
+                       spread_ < slow_page_ * static_cast<int>((answers_ - 1) * kPagesEach);
     ++(quick ? tally_.quick : tally_.failed);
     failed_in_a_row_ = quick ? 0 : failed_in_a_row_ + 1;
-    id_ = answers_ = 0;
+    id_ = answers_ = sendings_ = 0;
     due_ = {};
+    return quick && time < kLongQueue;
   }
 
   [[nodiscard]] const Tally& tally() const { return tally_; }
@@ -70,11 +76,16 @@ class Laps {
 
  private:
   static constexpr Duration kOverdueAfter = 25ms;
+  static constexpr Duration kLongQueue = 125ms;
+  static constexpr unsigned kQuickSendings = 5;
+  static constexpr Duration kLongestGap = 200ms;  // Less than a round.
 
   Duration slow_page_;
   Instant due_{};
   uint64_t id_ = 0;
   Instant left_at_ = kNever;
+  Instant sent_at_{};
+  unsigned sendings_ = 0;
   size_t answers_ = 0;
   Instant first_answer_{};
   Duration spread_{};

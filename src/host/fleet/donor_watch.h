@@ -8,30 +8,45 @@
 #include "host/fleet/absences.h"
 #include "host/fleet/fleet_state.h"
 #include "host/fleet/trials.h"
+#include "host/link/second_reads.h"
 
 namespace farfence::host {
 
-// Keeps each donor's health in the view, by heartbeats, trials and farewells.
+// Keeps each donor's health in the view, by heartbeats, trials and farewells. It watches closely only the
+// donors that hold the host's copies, or that somebody waits to hear. docs/architecture.md, "Staying calm".
 class DonorWatch final : private Trials::Surroundings {
  public:
   // Traffic finds a failure at once. Heartbeats need only find one that nothing is waiting on.
   static constexpr Duration kRestWithCopies = 2s;
   static constexpr Duration kRestWithout = 6s;
 
-  explicit DonorWatch(FleetState& state) : state_(state), donors_(state.view.size()) {}
+  explicit DonorWatch(FleetState& state);
 
   // These take no lock. Fleet describes them.
   void suspect(DonorIndex donor);
+  void note_late(DonorIndex donor);
   void note_overdue(DonorIndex donor) {
     trials_.note_overdue(donor);
-    suspect(donor);
+    note_late(donor);
   }
   void note_unanswered(DonorIndex donor, Sendings& sendings) {
     trials_.note_unanswered(donor, sendings);
     note_overdue(donor);
   }
-  void note_work(DonorIndex donor) { trials_.note_work(donor); }
-  [[nodiscard]] bool suspected(DonorIndex donor) const { return signals_[donor].suspected; }
+  void note_work(DonorIndex donor) {
+    trials_.note_work(donor);
+    note_reply(donor);
+  }
+  void note_page(DonorIndex donor, bool was_needed) {
+    second_reads_.on_answer(donor, was_needed);
+    note_reply(donor);
+  }
+  [[nodiscard]] bool may_read_again(DonorIndex donor, bool is_overdue, Instant now) {
+    return second_reads_.take(donor, is_overdue, now);
+  }
+  [[nodiscard]] bool suspected(DonorIndex donor) const {
+    return signals_[donor].suspicion != Suspicion::none;
+  }
   [[nodiscard]] int reluctance_to_read(DonorIndex donor) const {
     const auto distance = static_cast<uint64_t>(round_trip(donor) / kDistant);
     return 2 * static_cast<int>(std::bit_width(distance)) + int{suspected(donor)};
@@ -49,7 +64,8 @@ class DonorWatch final : private Trials::Surroundings {
   void reset(DonorIndex donor);
   Restarts& restarts_of(DonorIndex donor) { return trials_.restarts_of(donor); }
   // Returns when to call again for that donor.
-  Instant tick(DonorIndex index, Instant now, absl::FunctionRef<void(uint64_t request)> send_heartbeat);
+  Instant tick(DonorIndex index, bool has_copies, Instant now,
+               absl::FunctionRef<void(uint64_t request)> send_heartbeat);
   // False for an answer that is older than one already taken.
   [[nodiscard]] bool take_answer(DonorIndex donor, uint64_t request, bool has_copies, Instant now);
   // For an answer that was taken, and is from the store that this entry stands for.
@@ -63,24 +79,43 @@ class DonorWatch final : private Trials::Surroundings {
   // No donor is both up and doing work.
   [[nodiscard]] bool cut_off() const { return trials_.cut_off(); }
   void note_if_cut_off(Instant now);
+  void find_usual_delay(Instant now);
 
  private:
   static constexpr Duration kDistant = 5ms;  // A round trip that only a long queue explains.
+
+  enum class Suspicion : uint8_t { none, late, odd };
 
   struct Donor {
     Pulse pulse;
     Absences absences;
     Instant expected_until;
+    Instant rest_ends{};          // Its next heartbeat is then under no limit.
+    Instant late_since = kNever;  // While it is suspected of that, and no heartbeat could be spared.
+    bool has_copies = false;
     bool refuses = false;  // This host, by its last answer.
   };
   struct Signals {
-    std::atomic<bool> suspected = false;
+    std::atomic<Suspicion> suspicion = Suspicion::none;
+    std::atomic<bool> replied = false;  // To a read or write, since it was last suspected or asked.
     std::atomic<Duration> round_trip{};
     std::atomic<Duration> least_round_trip{};
   };
 
+  void note_reply(DonorIndex donor) {
+    if (!signals_[donor].replied.load(std::memory_order_relaxed)) signals_[donor].replied = true;
+  }
+  // These return when a heartbeat may be sent. If that is now, it has been counted against its limit.
+  Instant turn_of_heartbeat(DonorIndex index, Instant now);
+  Instant turn_after_late_reply(DonorIndex index, Instant now);
+  Instant turn_of_repeat(DonorIndex index, Instant now);
+  [[nodiscard]] Instant end_of_rest(bool has_copies, Instant now);
   void judge_silence(DonorIndex index, Instant now);
 
+  [[nodiscard]] bool is_watched(DonorIndex donor) const override {
+    return donors_[donor].has_copies || donors_[donor].pulse.is_wanted();
+  }
+  [[nodiscard]] Duration usual_delay() const override { return usual_delay_; }
   [[nodiscard]] std::string_view name_of(DonorIndex donor) const override { return state_.name_of(donor); }
   void update(DonorIndex donor, const DonorView& view) override { state_.update(donor, view); }
   [[nodiscard]] bool all_extents_safe() const override {
@@ -93,6 +128,13 @@ class DonorWatch final : private Trials::Surroundings {
   std::vector<Signals> signals_{kMaxDonors};
   std::deque<Donor> donors_;
   Trials trials_{*this, state_.view, state_.outgoing, state_.random};
+  SendLimit checks_;  // Heartbeats that tell whether a donor lives, if work rests on that.
+  SendLimit spares_;  // The others that are sent because it is late.
+  TokenBucket news_;  // Those that are sent for what they carry.
+  SecondReads second_reads_;
+  Dice dice_{state_.options.random_seed, 1};
+  Duration usual_delay_{};
+  Instant usual_delay_found_at_{};
   Instant cut_off_at_{};  // When no donor was last up.
 };
 

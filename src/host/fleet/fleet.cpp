@@ -55,6 +55,7 @@ struct Fleet::Parts {
   Address own_address;
   bool restoring = state.options.restoring;
   std::vector<Told> told;
+  uint64_t ticks = 0;
 };
 
 Fleet::Fleet(HostRecord& record, FleetOptions options)
@@ -78,9 +79,14 @@ uint64_t Fleet::revision() const { return parts_->state.revision; }
 const CallerId& Fleet::id() const { return parts_->state.options.id; }
 uint64_t Fleet::incarnation() const { return parts_->state.options.incarnation; }
 void Fleet::suspect(DonorIndex donor) { watch.suspect(donor); }
+void Fleet::note_late(DonorIndex donor) { watch.note_late(donor); }
 void Fleet::note_overdue(DonorIndex donor) { watch.note_overdue(donor); }
 void Fleet::note_unanswered(DonorIndex donor, Sendings& sendings) { watch.note_unanswered(donor, sendings); }
 void Fleet::note_work(DonorIndex donor) { watch.note_work(donor); }
+void Fleet::note_page(DonorIndex donor, bool was_needed) { watch.note_page(donor, was_needed); }
+bool Fleet::may_read_again(DonorIndex donor, bool is_overdue, Instant now) {
+  return watch.may_read_again(donor, is_overdue, now);
+}
 int Fleet::reluctance_to_read(DonorIndex donor) const { return watch.reluctance_to_read(donor); }
 Duration Fleet::round_trip(DonorIndex donor) const { return watch.round_trip(donor); }
 Duration Fleet::least_round_trip(DonorIndex donor) const { return watch.least_round_trip(donor); }
@@ -127,6 +133,7 @@ Instant Fleet::Parts::tick(Instant now) {
   state.last_tick = now;
   state.watching = !restoring;
   watch.note_if_cut_off(now);
+  watch.find_usual_delay(now);
   next = std::min(next, discovery.tick(now));
   copies.tick(unsafe_extents() == 0, now);
   const auto has_heard = [&](Instant since) { return has_heard_since(since, Health::down, now); };
@@ -134,7 +141,9 @@ Instant Fleet::Parts::tick(Instant now) {
   const wire::Reserved reserved = state.reserved();
   wants.tick(now);
   told.resize(state.view.size());
-  for (size_t donor = 0; donor < state.view.size(); ++donor) {
+  // From any donor on, since the first get the messages that the limits allow.
+  for (size_t step = 0, first = scramble(++ticks) >> 32; step < state.view.size(); ++step) {
+    const size_t donor = (first + step) % state.view.size();
     if (!state.view[donor].gone()) next = std::min(next, tend(static_cast<DonorIndex>(donor), reserved, now));
   }
   return std::min(next, balancer.tick(now));
@@ -152,8 +161,8 @@ Instant Fleet::Parts::tend(DonorIndex donor, const wire::Reserved& reserved, Ins
   // The room of a reserved run's copies must be reserved again before they go.
   const bool may_free = reserved.copies() <= std::min(heard.copies(), said.reserved.copies());
   if (!may_free && !restoring && copies.freed_by(donor) == kNever) pulse.hurry(now);
-  const Instant next =
-      watch.tick(donor, now, [&](uint64_t request) { send_heartbeat(donor, reserved, request); });
+  const Instant next = watch.tick(donor, copies.count_on(donor) != 0, now,
+                                  [&](uint64_t request) { send_heartbeat(donor, reserved, request); });
   return may_free ? std::min(next, copies.send_to(donor, now)) : next;
 }
 

@@ -82,8 +82,10 @@ class Fleet {
   [[nodiscard]] const CallerId& id() const;
   [[nodiscard]] uint64_t incarnation() const;
 
-  // A request went unanswered, or its answer was odd. Reads avoid the donor until it answers a heartbeat.
+  // An answer was odd. Reads avoid the donor until it answers a heartbeat.
   void suspect(DonorIndex donor);
+  // A request went unanswered. Reads avoid the donor until it has shown that it lives.
+  void note_late(DonorIndex donor);
   // The same, of a request to its bulk port. That also brings its next trial forward.
   void note_overdue(DonorIndex donor);
   // The same, of a write, grant or sync. One that keeps being lost counts against the donor, whatever its
@@ -91,6 +93,10 @@ class Fleet {
   void note_unanswered(DonorIndex donor, Sendings& sendings);
   // It has answered a bulk read or write, so it is not mute.
   void note_work(DonorIndex donor);
+  // It has answered a read that a thread waited for, unless the page had come already.
+  void note_page(DonorIndex donor, bool was_needed);
+  // Whether it may be asked for a page that is on its way, perhaps from another donor. A yes is counted.
+  [[nodiscard]] bool may_read_again(DonorIndex donor, bool is_overdue, Instant now);
   // Of equally good copies, the one with the least is read. It is 0 for a prompt donor, rises with each
   // doubling of a long round trip, and by less with suspicion. It stays below 256.
   [[nodiscard]] int reluctance_to_read(DonorIndex donor) const;

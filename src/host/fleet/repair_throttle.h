@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <vector>
@@ -36,24 +37,36 @@ class RepairThrottle : public JobBound {
   enum class Asking : uint8_t { prompt, queued };
 
   // A sync or an audit is as large as two pages, and every host has some for a donor that has restarted. So
-  // each leaves only one of either sort unanswered there, until `overdue`. False if it has one already.
+  // each leaves only one of either sort unanswered there, until `overdue`, and for longer once the donor has
+  // let one lapse. False if it has one already.
   [[nodiscard]] bool begin_asking(DonorIndex donor, Asking asking, Instant now, Instant overdue) {
-    std::atomic<Instant>& turn = turn_of(donor, asking);
-    Instant next = turn;
-    return now >= next && turn.compare_exchange_strong(next, overdue);
+    Turn& turn = turn_of(donor, asking);
+    Instant next = turn.next;
+    if (now < next) return false;
+    const Instant since = now - next < kLongestBackoff ? turn.unanswered_since.load() : now;
+    if (!turn.next.compare_exchange_strong(
+            next, std::max(overdue, now + std::min((now - since) / 2, kLongestBackoff))))
+      return false;
+    turn.unanswered_since = since;
+    return true;
   }
-  void end_asking(DonorIndex donor, Asking asking) { turn_of(donor, asking) = Instant(); }
+  void end_asking(DonorIndex donor, Asking asking) { turn_of(donor, asking).next = Instant(); }
 
   void count_copy() { ++copies_repaired_; }
   [[nodiscard]] uint64_t copies_repaired() const { return copies_repaired_; }
 
  private:
-  std::atomic<Instant>& turn_of(DonorIndex donor, Asking asking) {
-    return turns_[donor][static_cast<size_t>(asking)];
-  }
+  static constexpr Duration kLongestBackoff = 250ms;
+
+  struct Turn {
+    std::atomic<Instant> next{};
+    std::atomic<Instant> unanswered_since{};
+  };
+
+  Turn& turn_of(DonorIndex donor, Asking asking) { return turns_[donor][static_cast<size_t>(asking)]; }
 
   std::atomic<uint64_t> copies_repaired_ = 0;
-  std::vector<std::array<std::atomic<Instant>, 2>> turns_{kMaxDonors};
+  std::vector<std::array<Turn, 2>> turns_{kMaxDonors};
 };
 
 }  // namespace farfence::host

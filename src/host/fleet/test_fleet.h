@@ -36,6 +36,7 @@ struct FakeDonor {
   bool draining = false;
   bool lists_more = false;
   bool finishes_syncs = true;
+  int requests = 0;          // Of any kind, that were sent to it.
   int syncs = 0;             // That it was asked for.
   int frees = 0;             // That had not expired.
   bool drops_pages = false;  // Its queue has room only for short messages.
@@ -68,6 +69,7 @@ class TestFleet : public testing::Test, Sender {
 
   void send(Address to, Traffic traffic, Bytes head, Bytes payload) override {
     FakeDonor& donor = donors_.at(to.port);
+    ++donor.requests;
     if (!donor.alive || (donor.firewalled && traffic == Traffic::bulk)) return;
     if (donor.drops_pages && !payload.empty()) return;
     wire::Reader reader(head);

@@ -14,8 +14,6 @@ constexpr unsigned kMostLaps = 16;  // In a round. Far more than a shaper lets t
 
 constexpr Duration kRound = 250ms;
 constexpr Duration kLateAfter = 125ms;
-// Sendings are counted as well as time, so that a host that was itself paused blames nobody.
-constexpr unsigned kSendingsForSilence = 5;
 // A heartbeat that left this long after a lap, and is answered first, has not merely passed it in a queue.
 constexpr Duration kOvertakenAfter = 100ms;
 // A link that our writes overfill makes its donor silent, and is clear again once they have gone elsewhere.
@@ -35,6 +33,20 @@ constexpr Duration kRestWhenAiling = 500ms;
 constexpr int kMostDoublings = 3;
 constexpr int kMostTrialsAtOnce = 4;  // When everything is slow, trying every donor at once would keep it so.
 constexpr Duration kWaitForTrial = 50ms;
+constexpr size_t kUnwatchedTried =
+    4;  // In each rest, by lot. Status names a bad donor even if no host uses it.
+
+constexpr SendLimit::Gaps kEarlyTrials{.each = 500ms, .all = 100ms};
+constexpr SendLimit::Burst kIfItWorks{.each = 4, .all = 16};
+constexpr SendLimit::Burst kIfWorkWaits{.each = 16, .all = 128};
+// Trials tell nothing while every donor is behind. So beyond this, only laps that are prompt pay for them.
+constexpr Duration kMessageGap = 50ms;
+constexpr int kMessageBurst = 512;
+constexpr int kPaidByPromptLap = 12;
+// So many may pay: enough to judge thirty donors at once. A prompt lap that needs no witness always pays for
+// itself.
+constexpr Duration kPaymentGap = 500ms;
+constexpr int kPaymentBurst = 8192;
 
 constexpr unsigned kSendingsForLapse = 3;
 constexpr Duration kLossIsRecent = 500ms;
@@ -43,6 +55,14 @@ constexpr int kLapsesToAil = 3;
 constexpr int kMostLapses = 6;  // Each doubles the time for which it is avoided, up to 16 s.
 
 }  // namespace
+
+Trials::Trials(Surroundings& fleet, const FleetView& view, Outgoing& outgoing, std::mt19937_64& random)
+    : fleet_(fleet),
+      view_(view),
+      outgoing_(outgoing),
+      random_(random),
+      donors_(view.size()),
+      early_trials_(kEarlyTrials) {}
 
 void Trials::reset(DonorIndex donor) {
   if (donor == donors_.size()) donors_.emplace_back();
@@ -77,11 +97,13 @@ Instant Trials::tick(DonorIndex index, Instant now) {
     if (donor.cut_short >= kCutShortToBeLate && !donor.busy) call_late(index, now);
   }
   DonorTrial& trial = *donor.trial;
+  const Laps::Tally& tally = trial.own.tally();
+  const bool is_still_slow = view.ailment == Ailment::slow && tally.failed > tally.quick + 1;
   // Trials are not paced, so a sound donor's must end early. Nearly all end with the first lap.
-  if (trial.own.tally().quick != 0 && trial.failures == 0 && !view.avoided()) {
+  if (tally.quick != 0 && trial.failures == 0 && !view.avoided()) {
     signals_[index].passed_from = trial.began;
     acquit(index, now);
-  } else if (trial.own.tally().laps() >= kMostLaps || now >= trial.round_began + kRound) {
+  } else if (tally.laps() >= kMostLaps || now >= trial.round_began + kRound || is_still_slow) {
     judge(index, trial, now);
   } else if (falls_behind(index, trial, now)) {
     call_late(index, now);
@@ -132,15 +154,40 @@ bool Trials::can_do_without(absl::FunctionRef<bool(size_t)> is_faulty) const {
 Instant Trials::trial_due(DonorIndex index, Instant now) {
   Donor& donor = donors_[index];
   if (donor.next_trial == kNever) acquit(index, now);
-  const bool overdue = signals_[index].overdue.exchange(false) || fleet_.pulse_of(index).waited(now) > kRound;
-  if (overdue && !view_[index].ailing()) donor.hurry_trial();
+  donor.holds_up_work |= signals_[index].overdue.exchange(false);
+  // While most donors are late, a trial would find only that. So none is made unless work waits for it.
+  if (fleet_.usual_delay() >= kLateAfter && !donor.holds_up_work && !view_[index].avoided()) return kNever;
+  if (view_[index].ailing() && fleet_.pulse_of(index).delay() >= kLongestWaitForDonor)
+    return kNever;  // It would fail.
+  const bool is_late = fleet_.is_watched(index) && fleet_.pulse_of(index).waited(now) > kRound;
+  if ((donor.holds_up_work || is_late) && !view_[index].ailing()) donor.hurry_trial();
+  if (donor.only_if_watched && !fleet_.is_watched(index)) {
+    if (now >= donor.next_trial) rest_when_sound(index, now);
+    if (donor.only_if_watched) return kNever;
+  }
   if (now < donor.next_trial) return donor.next_trial;
-  if (std::exchange(donor.summoned, false)) return now;
+  if (std::exchange(donor.summoned, false) && early_trials_.take(index, kIfWorkWaits, now)) return now;
   // Accesses may be waiting for a sound donor's trial, so that waits for no avoided donor's.
   int ahead = 0;
   for (size_t other = 0; other < view_.size(); ++other)
     ahead += int{donors_[other].trial && view_[other].avoided() == view_[index].avoided()};
-  return ahead < kMostTrialsAtOnce ? now : now + kWaitForTrial;
+  const bool may_begin = ahead < kMostTrialsAtOnce && (now >= donor.rest_ends || may_try_early(index, now));
+  return may_begin ? now : now + kWaitForTrial;
+}
+
+// Donors that are only behind must not use up the trials that one which does no work is to get.
+bool Trials::may_try_early(DonorIndex index, Instant now) {
+  Donor& donor = donors_[index];
+  if (signals_[index].worked.exchange(false)) donor.worked_at = now;
+  const bool work_waits = donor.holds_up_work && now - donor.worked_at >= kWaitForTrial;
+  return early_trials_.take(index, work_waits ? kIfWorkWaits : kIfItWorks, now);
+}
+
+void Trials::rest_when_sound(DonorIndex index, Instant now) {
+  Donor& donor = donors_[index];
+  donor.next_trial = donor.rest_ends = now + kRestWhenSound + Duration(random_() % kRestWhenSound.count());
+  donor.only_if_watched =
+      scramble(donor.next_trial.time_since_epoch().count()) % view_.size() >= kUnwatchedTried;
 }
 
 void Trials::begin_round(DonorIndex index, Instant now) {
@@ -155,10 +202,10 @@ void Trials::begin_round(DonorIndex index, Instant now) {
 // Returns when the next message is due.
 Instant Trials::send_trial(DonorIndex accused, DonorTrial& trial, Instant now) {
   Pulse& pulse = fleet_.pulse_of(accused);
-  if (now >= trial.own.due()) {
-    if (trial.own.id() != 0 && !signals_[accused].worked) pulse.hurry(now);
-    send_lap(accused, trial.own, now);
-  }
+  const bool is_under_way = trial.own.id() != 0;
+  const unsigned sendings = trial.own.tally().sendings;
+  const Instant own_due = send_lap(accused, trial.own, now);
+  if (is_under_way && trial.own.tally().sendings != sendings && !signals_[accused].worked) pulse.hurry(now);
   const bool only_answers_heartbeats =
       !signals_[accused].worked && pulse.confirmed_at() > trial.round_began && trial.own.tally().sendings > 1;
   if (!trial.witness && view_[accused].up() &&
@@ -166,18 +213,29 @@ Instant Trials::send_trial(DonorIndex accused, DonorTrial& trial, Instant now) {
        keeps_us_waiting(accused, trial, now))) {
     trial.witness = choose_witness(accused, now);
   }
-  if (!trial.witness || trial.of_witness.tally().laps() >= kMostLaps) return trial.own.due();
-  if (now >= trial.of_witness.due()) send_lap(*trial.witness, trial.of_witness, now);
-  return std::min(trial.own.due(), trial.of_witness.due());
+  // It need only stay ahead.
+  const Laps::Tally& witness = trial.of_witness.tally();
+  if (!trial.witness || witness.laps() >= kMostLaps || witness.quick >= kFewLaps + trial.own.tally().laps())
+    return own_due;
+  return std::min(own_due, send_lap(*trial.witness, trial.of_witness, now));
 }
 
-void Trials::send_lap(DonorIndex to, Laps& laps, Instant now) {
+// If it is due. Returns when the next is.
+Instant Trials::send_lap(DonorIndex to, Laps& laps, Instant now) {
+  Instant due = std::max(laps.due(), messages_.ready_at(kMessageGap, kMessageBurst));
+  // If heartbeats wait too, the lap is more likely queued than lost.
+  if (const Pulse& pulse = fleet_.pulse_of(to);
+      laps.id() != 0 && (pulse.waited(now) > kLateAfter || pulse.is_far_behind()))
+    due = std::max(due, laps.sent_at() + kLongestWaitForDonor);
+  if (now < due) return due;
   const bool is_new = laps.id() == 0;
   laps.on_sent(is_new ? fleet_.next_request() : laps.id(), now);
   for (size_t left = is_new ? Laps::kMessages : 1; left > 0; --left) {
+    messages_.spend(kMessageGap, now);
     outgoing_.add(view_[to].address, Traffic::bulk, {.kind = wire::Kind::trial, .id = laps.id()},
                   Bytes(wire::kTrialLoad).first(is_new ? Laps::kPagesEach * kPageBytes : 0));
   }
+  return laps.due();
 }
 
 // The one that is least likely to share a fault that is not this host's.
@@ -201,14 +259,21 @@ void Trials::on_answer(DonorIndex from, const wire::Header& header, size_t pages
   for (Donor& donor : donors_) {
     if (!donor.trial) continue;
     for (Laps* laps : {&donor.trial->own, &donor.trial->of_witness}) {
-      if (laps->id() == header.id) return laps->on_answer(pages, now);
+      if (laps->id() != header.id) continue;
+      if (!laps->on_answer(pages, now)) return;
+      if (!donor.trial->witness) {
+        messages_.refund(Duration::rep{Laps::kMessages} * kMessageGap);
+      } else if (payments_.take(kPaymentGap, kPaymentBurst, now)) {
+        messages_.refund(kPaidByPromptLap * kMessageGap);
+      }
+      return;
     }
   }
 }
 
 // Its bulk port has answered nothing in this round, and its urgent port has.
 bool Trials::seems_mute(DonorIndex index, const DonorTrial& trial) const {
-  return !signals_[index].worked && trial.own.tally().sendings >= kSendingsForSilence &&
+  return !signals_[index].worked && trial.own.goes_unanswered() &&
          fleet_.pulse_of(index).confirmed_at() >=
              std::min(trial.round_began, trial.own.left_at()) + kOvertakenAfter;
 }
@@ -306,8 +371,8 @@ void Trials::acquit(DonorIndex index, Instant now) {
   }
   donor.convictions = 0;
   // No work may be left on a donor that was avoided, to show it up again.
-  const Duration rest = kRestWhenSound + Duration(random_() % kRestWhenSound.count());
-  donor.rest(now, view_[index].avoided() ? kRestWhenAiling : rest);
+  donor.rest(now, kRestWhenAiling);
+  if (!view_[index].avoided()) rest_when_sound(index, now);
   announce(index, donor.restarts.too_frequent(now) ? Ailment::restarting : Ailment::none, now);
 }
 
@@ -334,7 +399,8 @@ void Trials::announce(DonorIndex index, Ailment ailment, Instant now) {
 // However it is hurried, trials take up at most half of the time.
 void Trials::Donor::rest(Instant now, Duration time) {
   earliest_trial = now + std::max(kLeastRest, trial ? now - trial->round_began : Duration{});
-  next_trial = now + time;
+  next_trial = rest_ends = now + time;
+  only_if_watched = holds_up_work = false;
   cut_short = 0;
   trial.reset();
 }

@@ -12,6 +12,7 @@
 #include "host/fleet/restarts.h"
 #include "host/link/outgoing.h"
 #include "host/link/retries.h"
+#include "host/link/send_limit.h"
 
 namespace farfence::host {
 
@@ -29,6 +30,10 @@ class Trials {
    public:
     virtual ~Surroundings() = default;
     virtual Pulse& pulse_of(DonorIndex donor) = 0;
+    // It holds copies of the host's, or somebody waits to hear it.
+    [[nodiscard]] virtual bool is_watched(DonorIndex donor) const = 0;
+    // Of most donors' answers to heartbeats.
+    [[nodiscard]] virtual Duration usual_delay() const = 0;
     [[nodiscard]] virtual std::string_view name_of(DonorIndex donor) const = 0;
     virtual void update(DonorIndex donor, const DonorView& view) = 0;
     [[nodiscard]] virtual bool all_extents_safe() const = 0;
@@ -36,8 +41,7 @@ class Trials {
     virtual void wake() = 0;
   };
 
-  Trials(Surroundings& fleet, const FleetView& view, Outgoing& outgoing, std::mt19937_64& random)
-      : fleet_(fleet), view_(view), outgoing_(outgoing), random_(random), donors_(view.size()) {}
+  Trials(Surroundings& fleet, const FleetView& view, Outgoing& outgoing, std::mt19937_64& random);
 
   void note_overdue(DonorIndex donor) { signals_[donor].overdue = true; }
   void note_unanswered(DonorIndex donor, Sendings& sendings);
@@ -64,8 +68,12 @@ class Trials {
     std::optional<DonorTrial> trial;
     Instant next_trial = kNever;
     Instant earliest_trial{};
-    bool summoned = false;  // Its next trial does not wait for its turn.
-    int cut_short = 0;      // Its latest trials, which ended because it fell silent.
+    Instant rest_ends = kNever;    // A trial before then is under a limit.
+    bool only_if_watched = false;  // Of the trial after this rest.
+    bool holds_up_work = false;    // Since its last trial.
+    Instant worked_at{};           // Kept up while a trial waits for that limit.
+    bool summoned = false;         // Its next trial does not wait for its turn.
+    int cut_short = 0;             // Its latest trials, which ended because it fell silent.
     bool busy = false;
     int convictions = 0;
     Instant silent_from = kNever;
@@ -77,7 +85,10 @@ class Trials {
     // Under way, or waiting for its turn.
     [[nodiscard]] bool has_trial_due(Instant now) const { return next_trial <= now; }
     void rest(Instant now, Duration time);
-    void hurry_trial() { next_trial = std::min(next_trial, earliest_trial); }
+    void hurry_trial() {
+      next_trial = std::min(next_trial, earliest_trial);
+      only_if_watched = false;
+    }
   };
   struct Signals {
     std::atomic<bool> overdue = false;
@@ -89,9 +100,11 @@ class Trials {
 
   void judge_work(DonorIndex index, Instant now);
   Instant trial_due(DonorIndex index, Instant now);
+  bool may_try_early(DonorIndex index, Instant now);
+  void rest_when_sound(DonorIndex index, Instant now);
   void begin_round(DonorIndex index, Instant now);
   Instant send_trial(DonorIndex accused, DonorTrial& trial, Instant now);
-  void send_lap(DonorIndex to, Laps& laps, Instant now);
+  Instant send_lap(DonorIndex to, Laps& laps, Instant now);
   std::optional<DonorIndex> choose_witness(DonorIndex accused, Instant now);
   [[nodiscard]] bool seems_mute(DonorIndex index, const DonorTrial& trial) const;
   [[nodiscard]] bool falls_behind(DonorIndex index, const DonorTrial& trial, Instant now) const;
@@ -111,6 +124,9 @@ class Trials {
   std::mt19937_64& random_;
   std::deque<Donor> donors_;
   std::vector<Signals> signals_{kMaxDonors};
+  SendLimit early_trials_;
+  TokenBucket messages_;
+  TokenBucket payments_;
 };
 
 }  // namespace farfence::host

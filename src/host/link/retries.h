@@ -48,6 +48,8 @@ struct Sendings {
     if (count++ == 0) first = now;
     last = now;
   }
+  // Before the next. A donor that is merely behind would be buried under even repeats.
+  [[nodiscard]] Duration backoff() const { return std::min<Duration>((last - first) / 2, 250ms); }
   // One lost datagram loses a message, and a short queue drops the tail of every long one. So each repeat is
   // half as long.
   [[nodiscard]] size_t next_pages(size_t most) const {

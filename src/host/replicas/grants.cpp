@@ -92,7 +92,7 @@ Instant Grants::send(Outgoing& outgoing, Instant now) {
     grant.sendings.add(now);
     const uint32_t ceiling = grant.ceiling.on(map_.view()[grant.donor].capacity_extents);
     batches[{grant.donor, ceiling, grant.ceiling.reserved_heard, grant.despite_drain}].push_back(grant.item);
-    grant.due = now + kPatience + 4 * fleet_.round_trip(grant.donor);
+    grant.due = now + std::max(kPatience + 4 * fleet_.round_trip(grant.donor), grant.sendings.backoff());
   }
   next_ = entry != pending_.end() ? entry->first : 0;
   for (const auto& [key, items] : batches) {

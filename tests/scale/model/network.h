@@ -16,7 +16,7 @@ namespace farfence::scale {
 
 struct Node {
   Node(uint32_t node_number, Timeline& timeline, net::LinkInjection injection, uint64_t ceiling)
-      : number(node_number), processor(timeline), link(injection), gauge(ceiling) {}
+      : number(node_number), processor(timeline, number), link(injection), gauge(ceiling) {}
 
   [[nodiscard]] Address address() const { return {.ip = number, .port = 1}; }
 

@@ -11,6 +11,7 @@ namespace {
 using host::Copy;
 using host::Direction;
 
+constexpr int kDonorBits = 16;  // Of a request's id.
 constexpr Duration kBlockedPoll = 1ms;
 constexpr size_t kUnpacedReadAhead = 120;  // In pages. A real scan has its batch as a bound.
 constexpr size_t kQueuedPages = 512;       // What a scan has yet to ask for.
@@ -54,8 +55,9 @@ void Flow::ask(Request& request, const Copy& copy, wire::Kind kind, Traffic traf
   const auto place =
       std::find_if(requests_.rbegin(), requests_.rend(), [&](auto& one) { return &one == &request; });
   const auto count = static_cast<uint16_t>(request.pages.count);
+  const uint64_t number = first_id_ + (requests_.rend() - place - 1);
   writer_.clear().put(wire::Header{
-      .kind = kind, .count = count, .id = first_id_ + (requests_.rend() - place - 1), .stamp = kIncarnation});
+      .kind = kind, .count = count, .id = number << kDonorBits | copy.donor(), .stamp = kIncarnation});
   if (kind == wire::Kind::read) writer_.put(wire::Read{});
   absl::InlinedVector<wire::PageItem, wire::kMaxPagesPerStream> items;
   for (uint16_t index = 0; index < count; ++index) {
@@ -82,8 +84,16 @@ void Flow::forget_done() {
 void Flow::receive(const Arrival& arrival, Instant now) {
   wire::Reader reader(arrival.message);
   const wire::Header& header = *reader.take<wire::Header>();
-  if (header.id < first_id_ || header.status != wire::Status::ok) return;
-  Request& request = requests_[header.id - first_id_];
+  if (header.status != wire::Status::ok) return;
+  const auto donor = static_cast<host::DonorIndex>(header.id);
+  const uint64_t number = header.id >> kDonorBits;
+  if (arrival.traffic == Traffic::bulk) {
+    host_.fleet.note_work(donor);
+  } else {
+    host_.fleet.note_page(donor, number >= first_id_ && requests_[number - first_id_].due != kNever);
+  }
+  if (number < first_id_) return;
+  Request& request = requests_[number - first_id_];
   const wire::PageItem& item = *reader.take<wire::PageItem>();
   const Copy* copy = std::ranges::find(request.asked, item.copy, &Copy::id);
   if (copy == request.asked.end())
@@ -242,10 +252,17 @@ Instant Faults::step(Instant now) {
 void Faults::hedge(Request& request, Instant now) {
   const host::ExtentMap& map = request.process->map();
   const Extent extent = extent_of(request.pages.first);
-  const Copy copy = request.asked.empty()
-                        ? Copy{.ref = map.routes().first_to_read(extent)}
-                        : host::copy_after(map.read_order(extent), request.asked[0].donor());
-  suspect_silent(request, &host::Fleet::suspect);
+  Copy copy{.ref = map.routes().first_to_read(extent)};
+  if (!request.asked.empty()) {
+    suspect_silent(request, &host::Fleet::note_late);
+    const host::Copies order = map.read_order(extent);
+    const Copy* next = host::copy_to_ask_again(order, request.asked[0].donor(), request.began,
+                                               request.asked_at, host_.fleet, now);
+    request.due = now + host::hedge_after(now - request.began, {});
+    if (next == nullptr) return;
+    copy = *next;
+  }
+  request.asked_at = now;
   request.asked.clear();
   ask(request, copy, wire::Kind::read, Traffic::urgent);
   request.due = now + host::hedge_after(now - request.began, host_.fleet.round_trip(copy.donor()));

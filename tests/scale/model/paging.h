@@ -42,6 +42,7 @@ class Flow : public Task, private Socket {
     Process* process;
     PageRange pages;
     Instant began;
+    Instant asked_at{};
     Instant due{};  // kNever once it is done.
     uint32_t pages_streamed = 0;
     host::Copies asked;

@@ -7,6 +7,7 @@
 #include <deque>
 #include <vector>
 
+#include "base/dice.h"
 #include "model/timeline.h"
 
 namespace farfence::scale {
@@ -53,10 +54,11 @@ class Threads {
   std::vector<Instant> free_at_;
 };
 
-// A node's part of the cores. If that is limited, all that the node receives waits its turn in one socket.
+// A node's part of the cores. If that is limited, the node stands still whenever it has used up its part of a
+// period, as in a cgroup, and all that it receives waits its turn in one socket.
 class Processor final : private Task {
  public:
-  using Task::Task;
+  Processor(Timeline& timeline, uint64_t seed) : Task(timeline), phase_(scramble(seed) % kPeriod.count()) {}
 
   [[nodiscard]] bool is_limited() const { return cores != 0; }
   [[nodiscard]] bool is_full() const { return waiting_.size() >= kMostWaiting; }
@@ -64,7 +66,9 @@ class Processor final : private Task {
   [[nodiscard]] Instant free_at() const { return waiting_.empty() ? free_at_ : free_at_ + 1ms; }
 
   void spend(Duration work, Instant now) {
-    if (is_limited()) free_at_ = std::max(free_at_, now) + std::chrono::round<Duration>(work / cores);
+    if (!is_limited()) return;
+    spent_until_ = std::max(spent_until_, start_of_period(now)) + std::chrono::round<Duration>(work / cores);
+    free_at_ = std::max(std::max(free_at_, now) + work, start_of_period(spent_until_));
   }
   void await_turn(scale::Event& message) {
     waiting_.push_back(&message);
@@ -74,14 +78,21 @@ class Processor final : private Task {
   double cores = 0;
 
  private:
+  static constexpr Duration kPeriod = 100ms;
   static constexpr size_t kMostWaiting = 30'000;
+
+  [[nodiscard]] Instant start_of_period(Instant time) const {
+    return time - (time.time_since_epoch() + phase_) % kPeriod;
+  }
 
   Instant step(Instant now) override {
     for (; !waiting_.empty() && now >= free_at_; waiting_.pop_front()) waiting_.front()->happen(now);
     return waiting_.empty() ? kNever : free_at_;
   }
 
+  Duration phase_;
   std::deque<scale::Event*> waiting_;
+  Instant spent_until_{};  // The work so far is its part of the time until then.
   Instant free_at_{};
 };
 

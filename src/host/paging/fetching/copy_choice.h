@@ -14,6 +14,21 @@ inline const Copy& copy_after(const Copies& order, DonorIndex donor) {
   return last == order.end() ? order[0] : order[(last - order.begin() + 1) % order.size()];
 }
 
+// The same, if that read has gone unanswered. Null if no donor may be asked again yet. Other processes may be
+// taking every turn, so one is asked in any case each time that a long wait has doubled.
+inline const Copy* copy_to_ask_again(const Copies& order, DonorIndex donor, Instant wanted_at,
+                                     Instant last_asked, Fleet& fleet, Instant now) {
+  constexpr Duration kLongWait = 500ms;
+  const bool is_overdue = now - last_asked >= std::max<Duration>(4ms, (last_asked - wanted_at) / 2);
+  if (now - last_asked >= std::max(kLongWait, last_asked - wanted_at)) return &copy_after(order, donor);
+  for (size_t left = order.size(); left != 0; --left) {
+    const Copy& copy = copy_after(order, donor);
+    donor = copy.donor();
+    if (fleet.may_read_again(donor, is_overdue, now)) return &copy;
+  }
+  return nullptr;
+}
+
 // For read-ahead: this message's copy, then the other. Sound copies take turns, so that a scan draws on two
 // donors' links and cores at once. One whose donor is out of credit for longer loses its turn.
 inline std::pair<const Copy&, const Copy&> copies_for_turn(const Copies& order, uint64_t turn,

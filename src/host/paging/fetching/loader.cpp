@@ -102,9 +102,8 @@ void Loader::cancel(Page page) {
 }
 
 bool Loader::blocked() const {
-  constexpr uint8_t kAttemptsInASecond = 45;
   return std::ranges::any_of(loads_.all(), [&](const auto& entry) {
-    return entry.second.attempts >= kAttemptsInASecond && is_awaited(entry.first);
+    return entry.second.asked_at <= entry.second.repeated_at - 1s && is_awaited(entry.first);
   });
 }
 
@@ -142,8 +141,9 @@ Instant Loader::retry(Page page, Load& load, Reads& reads, Instant now) {
   }
   const Copies order = context_.map.read_order(extent_of(page));
   if (order.empty()) return now + kLongestHedge;  // Repair is about to declare it lost.
-  if (load.attempts != 0 && load.due != Instant{}) context_.fleet.suspect(load.donor);
-  const Copy& copy = load.attempts == 0 ? order[0] : copy_after(order, load.donor);
+  const Copy* next = choose_copy(load, order, now);
+  if (next == nullptr) return now + hedge_after(now - load.wanted_at, {});
+  const Copy& copy = *next;
   if (load.attempts == 0 && load.speculative && context_.run.latency_class) {
     ask_with_neighbours(copy, page, reads, now);
   } else {
@@ -162,6 +162,17 @@ Instant Loader::retry(Page page, Load& load, Reads& reads, Instant now) {
   }
   if (load.attempts < UINT8_MAX) ++load.attempts;
   return now + hedge_after(now - load.wanted_at, context_.fleet.round_trip(load.donor));
+}
+
+// Null if it must wait for the answers to what it has asked.
+const Copy* Loader::choose_copy(Load& load, const Copies& order, Instant now) {
+  if (load.attempts == 0) return order.data();
+  if (load.due == Instant{}) return &copy_after(order, load.donor);  // It was refused.
+  context_.fleet.note_late(load.donor);
+  const Instant last_asked = std::max(load.wanted_at, load.repeated_at);
+  const Copy* copy = copy_to_ask_again(order, load.donor, load.wanted_at, last_asked, context_.fleet, now);
+  if (copy != nullptr) load.repeated_at = now;
+  return copy;
 }
 
 // A thread that has caught up with its read-ahead would otherwise miss every page. The neighbours stay

@@ -52,6 +52,7 @@ class Loader final : public PlainLoader, private ReadAheadQueue::Loads {
 
   void want(Page page, const Load& load);
   Instant retry(Page page, Load& load, Reads& reads, Instant now);
+  const Copy* choose_copy(Load& load, const Copies& order, Instant now);
   void ask_with_neighbours(const Copy& copy, Page page, Reads& reads, Instant now);
   [[nodiscard]] bool is_fresh(Page page) const {
     return is_loading(page) && context_.table.version(page) == 0;

@@ -23,6 +23,7 @@ class AwaitedLoads {
     Duration waited_before{};  // Since the fault.
     Instant wanted_at{};
     Instant asked_at = kNever;  // Of the first donor, and not with read-ahead.
+    Instant repeated_at{};      // Last.
     Instant paid_at = kNever;   // Under its run's cap, once it is booked.
     Instant due{};              // To be asked for, or for again. Changed by set_due.
   };

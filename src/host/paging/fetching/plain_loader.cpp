@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "host/link/retries.h"
+#include "host/paging/fetching/flights.h"
 #include "wire/short_pages.h"
 
 namespace farfence::host {
@@ -87,12 +88,17 @@ void PlainLoader::open(wire::Reader reader, Lane& lane) const {
 bool PlainLoader::claim(const Lane& lane, Delivery& delivery) {
   if (!context_.hear(lane.header, Direction::in)) return true;
   delivery.reply_times = lane.reply_times;
+  const size_t claimed_before = delivery.items.size();
   for (size_t index = 0; index < lane.read.items.size(); ++index) {
     const OpenedReply::Item& item = lane.read.items[index];
     if (item.genuine && is_loading(item.tag) && item.version == context_.table.version(item.tag))
       claim_page(item.tag, item.version, &lane.read.plain[index * kPageBytes], delivery);
   }
-  return std::ranges::all_of(lane.read.items, &OpenedReply::Item::genuine);
+  const bool all_genuine = std::ranges::all_of(lane.read.items, &OpenedReply::Item::genuine);
+  if (all_genuine && !Flights::number_in(lane.header.id))
+    context_.fleet.note_page(static_cast<DonorIndex>(lane.header.id),
+                             delivery.items.size() != claimed_before);
+  return all_genuine;
 }
 
 void PlainLoader::claim_page(Page page, wire::Version version, const std::byte* contents,

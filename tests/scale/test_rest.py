@@ -1,0 +1,44 @@
+"""A modelled fleet whose nodes have little processor time comes to rest after each upset."""
+
+import random
+
+import pytest
+from test_scale import model
+
+SMALL_NODES = {"hosts": 30, "donors": 20, "stored": "1G", "link": "25Gbit", "writing_scans": 0, "reading_scans": 0,
+               "faults": 0, "donors_cores": 0.04, "hosts_cores": 0.04, "limit": "24s"}
+
+
+def upset(kind, **options):
+    return model(kind, **SMALL_NODES | options)
+
+
+def assert_at_rest(outcome, usual_rate):
+    assert outcome["rates_after"][-1] <= 1.3 * usual_rate, outcome
+    assert outcome["donors_shunned"][-1] == 0 and outcome["single_copy_bytes"] == 0, outcome
+
+
+@pytest.mark.parametrize("seed", range(1, 7))
+def test_after_an_overload(seed):
+    dice = random.Random(seed)
+    outcome = upset("overload", seed=seed, processes=4 if seed % 3 else 0, lasts=f"{dice.randint(3, 20)}s",
+                    donors_keep=dice.uniform(0.005, 0.03), hosts_keep=1 if seed % 2 else dice.uniform(0.005, 0.03))
+    assert_at_rest(outcome, outcome["rate_before"])
+
+
+def test_after_a_restart_of_all_donors():
+    outcome = upset("restart")
+    assert_at_rest(outcome, outcome["rate_before"])
+
+
+def test_after_a_start_of_all_hosts_at_once():
+    ample = upset("start", processes=0, donors_cores=0, hosts_cores=0)
+    assert_at_rest(upset("start", processes=0, donors_cores=0.02), ample["rates_after"][-1])
+
+
+def test_second_reads_do_not_keep_up_an_overload():
+    """The services take a third of what the donors can serve, and never wait for an answer."""
+    outcome = upset("overload", hosts=10, donors=6, donors_cores=0.25, hosts_cores=0, faults=1000, lasts="500ms",
+                    limit="12s")
+    assert outcome["rates_after"][0] <= 1.3 * outcome["rate_before"], outcome
+    assert_at_rest(outcome, outcome["rate_before"])
