@@ -27,9 +27,9 @@ class SharedFlag {
 
 // What changes only while the gate is closed. Every worker reads it, so it lies apart from what changes
 // often.
-struct alignas(64) GatedState {
-  PageRange discarding;            // Faults here wait, and nothing is loaded.
-  std::vector<Address> addresses;  // Of the donors, as in the map's view.
+struct GatedState {
+  alignas(64) PageRange discarding;  // Faults here wait, and nothing is loaded.
+  std::vector<Address> addresses;    // Of the donors, as in the map's view.
   // The only copy of some page is here, and a child may lack it. So the present fork gets no other snapshot.
   bool sole_copy_under_fork = false;
 };

@@ -13,6 +13,7 @@
 #include "base/side_thread.h"
 #include "base/units.h"
 #include "host/daemon/processes/run_members.h"
+#include "host/daemon/processes/served_process.h"
 
 namespace farfence::host {
 namespace {
