@@ -53,7 +53,7 @@ A page's seal is now the GMAC of its contents, number and version, encrypted und
 
 ## Cost
 
-Speed was [measured](../docs/performance.md#what-061s-fixes-cost) only together with the release's other fixes.
+Speed was [measured](figures-0.6.1.md#against-060) only together with the release's other fixes.
 
 - Every datagram of a session has 16 more bytes, which is 1.1% at an MTU of 1,500. Each message takes one more short GMAC at both ends, and each bulk request a lock.
 - Sealing and opening each hash the page a second time, and sealing copies it.

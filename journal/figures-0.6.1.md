@@ -1,6 +1,6 @@
 # The runs behind 0.6.1's figures
 
-[The manual](../docs/performance.md#what-061s-fixes-cost) has the commands and the ranges. Here each cell has three runs in order. The old side is `3dfa2ce7` (0.6.0), and the new side `09aae8d9`, both built with `make product`.
+[The manual](../docs/performance.md) has the commands and 0.6.1's ranges. Here each cell has three runs in order. The old side is `3dfa2ce7` (0.6.0), and the new side `09aae8d9`, both built with `make product`.
 The few changes between that commit and the release, some of them to the cache's gauge and policy, were not measured. No slowdown was traced.
 
 Each series had a fresh guest with 32 AMD EPYC vCPUs and Linux 6.18.44, and the link was **simulated**. The sides alternated, old first, with fresh seeds and no warm-up.
@@ -11,7 +11,13 @@ Every command exited with 0, so no value was wrong. Phases were short, so small 
 | Busy | `full-host`, `failure` | 760 716 2 | 959 584 251 |
 | Quiet | `speed`, `misses`, `full-host` | 6 3 1 | 18 7 7 |
 
-The busy series came first. `full-host` was repeated because of those waits, and `failure` was not.
+The busy series came first. `full-host` was repeated because of those waits, and `failure` was not. The busy columns show what waiting does, and cannot rank the releases.
+`speed` had `--only unmodified,unmodified-scans,forward,rewrite`, and `misses` had `--threads 16,256`.
+
+## Against 0.6.0
+
+By the medians, scans are 17% slower than in 0.6.0 on a full host. One scan alone is 5% slower, or 22% if it rewrites. A process in which 256 threads write is a third slower.
+The services' latencies overlap 0.6.0's, though their worst runs are mostly worse. The longest read during a failure was longer in each of three pairs of runs.
 
 ## The full host
 

@@ -1,6 +1,6 @@
 # The runs behind 0.6.0's figures
 
-[The manual](../docs/performance.md) has the method and the ranges. Here each cell has the three runs in order. The old side is `f988798` with [the later benchmarks](baselines-0.5.md), which also drove the first working version, `6e59850`.
+[The manual](../docs/performance.md) has the method, and [a later section](#the-ranges) the ranges. Here each cell has the three runs in order. The old side is `f988798` with [the later benchmarks](baselines-0.5.md), which also drove the first working version, `6e59850`.
 Each series had a fresh, idle guest. Phases lasted only 1-2 s, so small differences mean little. None of the slowdowns has been traced.
 
 ## Against 0.5.0
@@ -73,6 +73,77 @@ It was 4-19 at the other starts, with two or three threads runnable. The demo's 
 
 A linter ran during 46 s of the whole jobs. A limit of 260 s was too short for the five trials of igraph, so it has no figures. The idle cluster that it left behind may have slowed the later runs and the one on two cores.
 The later runs of column scans were cut off after 90 s.
+
+## The ranges
+
+Missed targets are in bold, and figures in brackets are 0.5.0's. The tables are from `full-host --duration 2s --until-repaired`, its other neighbours, `store SERVER --mix --size 256M --rounds 1`, `speed`,
+`misses --duration 1s --size 1G`, `donor` and `failure --duration 2s`. The last has the worst of three runs on the second machine. On the full host, the floor's access p99 was 67-72 µs, and its miss p99 203-229.
+
+| Measure | 0.6.0 | 0.5.0 | First version | Target |
+|---|--:|--:|--:|--:|
+| Access p99 without scans, µs | **52-65** | 56-76 | 147-197 | 30 |
+| Access p99 beside scans | **77-85** | 80-91 | 291-393 | 40 |
+| The same in the worst second after the kill | 86-89 | 95-113 | 410-614 | 1.5x steady |
+| Miss p99 beside scans | 426-508 | 434-496 | 2,261-3,277 | 2.5x the floor's |
+| Query p99 without scans, ms | 0.60-0.74 | 0.59-0.76 | 1.3-1.8 | |
+| Query p99 beside scans | 0.89-1.00 | 0.96-1.33 | 6.6-12.7 | 2x without |
+| The same after the kill | 0.93-1.00 | 1.2-2.9 | 7.3-18.9 | 1.5x steady |
+| The same in its worst second | 1.02-1.15 | 2.0-8.3 | 10-25 | |
+| All scans, GiB/s | **1.33-1.57** | 1.34-1.60 | 1.69-1.73 | 0.5.0's |
+| The same after the kill | **1.22-1.41** | 1.32-1.55 | 1.71-1.73 | 0.5.0's |
+| Back to two copies, s | 8.1-9.7 | 11.1-22.3 | | 0.5.0's |
+| Host's cores with scans | **7.2-7.3** | 8.2-8.8 | 18.0-18.5 | 5.5 |
+| The same without | **2.9-3.7** | 2.7-3.6 | 10.4-11.3 | 2.5 |
+
+| Beside the services | Access p99, µs | Query p99, ms | Neighbours fetch, GiB/s | Host's cores |
+|---|--:|--:|--:|--:|
+| Twelve look-up jobs | **74-77** (172-188) | 0.70-**1.39** (1.3-2.2) | 0.26-0.36 (0.31-0.37) | 9.7-10.6 (8.5-9.5) |
+| That, as a donor dies | **73-79** (172-186) | 0.70-1.20 (1.4-2.3) | 0.24-0.31 (0.32-0.38) | 9.8-10.3 (8.6-9.3) |
+| Four DuckDB joins | **70-76** (76-81) | 0.73-0.89 (0.84-0.94) | 0.20 (0.26-0.29) | 7.1-7.3 (8.3-8.7) |
+| One service whose 256 threads flood | **78-82** (246-279) | 0.82-0.98 (3.7-4.3) | 0.35-0.41 (0.08-0.09) | 13.1-14.0 (5.9-6.1) |
+| Twelve scans, on a link with [two classes](../docs/architecture.md#two-classes) | **71-79** | 1.01-1.07 | 1.92-2.58 | 8.1-9.8 |
+| Two scans of 1 GiB, beside three threaded services | **81-89** (92-98) | 1.3-1.8 (2.1-2.2) | **0.49-0.66** (0.82-0.96) | 6.8-7.0 (7.6-8.3) |
+| That, with scans of 10 GiB and services of 2 GiB | **84-95** | 1.5-**2.1** | 0.50-0.67 | 6.5-7.0 |
+| That, until a dead donor's copies are repaired, in **8.8-10.0 s** against 8 | **84-93** | **1.4-1.8** | 0.52-0.63 | 6.6-6.7 |
+
+| Measure | Valkey | In 0.5.0 | memcached | In 0.5.0 | Target |
+|---|--:|--:|--:|--:|--:|
+| Most queries a second, thousands | 23-25 | 20-21 | 78-83 | 48-53 | |
+| The same, of native | **47-54%** | 42-48% | **15-16%** | 10-11% | 60%; 80% |
+| Query p99 at 3,000 a second, ms | 0.56-**12.1** | 0.92-6.3 | **0.60-0.75** | 0.84-1.11 | 2x native, which is 0.3-0.4 |
+| Loading, against native | 1.3-1.7x | 1.4-2.0x | **10-11x** | 16-17x | 2x |
+
+| `bench speed --duration 1s` | 0.6.0 | 0.5.0 | Target |
+|---|--:|--:|--:|
+| Access p99, unmodified, µs | 37-**45** | 33-35 | 1.5x the floor of 23-26 |
+| The same with [`farfence_fetch`](../docs/library.md) | **34-36** | 30-34 | 26 |
+| The same with `farfence_read` | **29-35** | 28-31 | 22 |
+| Forward scan, GiB/s | **2.20-2.24** | 2.29-2.56 | 2.6 |
+| Rewriting scan, GiB/s | **0.93-1.03** | 1.03-1.21 | 1.16 |
+| Host's and donors' cores for each GiB/s, forward | **2.8-3.4** | 2.7-3.1 | 1.4 |
+| The same, rewriting | **8.6-9.6** | 8.5-9.2 | 3.4 |
+
+| Threads | Reads | Target | 30% writes | Target | Host's cores |
+|--:|--:|--:|--:|--:|--:|
+| 16 | **186-205** (55-71) | 400 | **55-92** (34-47) | 250 | 8.2-10.3 (5.0-6.5) |
+| 256 | **310-326** (38-48) | 600 | **115-165** (24-30) | 380 | 13.0-14.2 (3.2-3.8) |
+| 1,000 | **88-94** (54-55) | 600 | **26-36** (16-19) | 380 | 5.5-9.4 (2.6-3.5) |
+
+| `bench donor --size 2G --callers 9` | 0.6.0 | 0.5.0 | Target |
+|---|--:|--:|--:|
+| Most single reads a second, thousands | **328-399**, on six cores | 105-116, on one | 600 |
+| Their p99 at 10,000 a second, µs | 62-105 | 66-74 | |
+| The same at 200,000 | **103-150**, or 1.4-1.7x | Overloaded | 1.5x |
+| Bulk reads on an uncapped link, GiB/s | **9.2-10.8** | 8.1-8.7 | 11.6 |
+| From a restart until it serves, s | 0.05-0.06 | 0.41-0.58 | 0.4 |
+| Until its copies count again | 0.05-0.07 | | 1, or 2 after a kill |
+
+| Measure | Donor paused | Cut off | Killed | A second killed | Target |
+|---|--:|--:|--:|--:|--:|
+| Longest read, ms | 3.3 | 2.3 | 2.3 | 2.4 | 10 |
+| Longest write, ms | 81 | 82 | 80 | 78 | 100 |
+| The service's p99 in the worst second, µs; steady, it is 53 | 50 | 49 | 51 | 50 | 2x steady |
+| Back to two copies, s | 2.9 | 2.9 | 3.7 | 3.7 | 15 |
 
 ## Not measured on 0.6.0
 

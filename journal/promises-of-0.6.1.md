@@ -57,7 +57,7 @@ That reading also showed two limits to be bugs, and both were then reproduced: [
 | With `--compress`, pages' lengths leak | Deliberate, and off by default for that reason |
 | A key left the JSON, `identity` changes, and only 2,400 runs have series | Deliberate, and in 0.6.0's upgrade steps. No key has gone since |
 | Programs had to end once, and a migrated store cannot go back | Deliberate, and only from 0.5.0. [Later upgrades](rolling-upgrades.md) end no program |
-| Scans and rewriting jobs were slower | Not restored. 0.6.1 has no work on speed, and [its fixes cost more](../docs/performance.md#what-061s-fixes-cost) |
+| Scans and rewriting jobs were slower | Not restored. 0.6.1 has no work on speed, and [its fixes cost more](figures-0.6.1.md#against-060) |
 
 ## Where 0.6.0's documents disagreed
 
