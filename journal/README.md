@@ -219,3 +219,4 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 ## Details that are too fine for the manual
 
 [The design](design-details.md), [the cache](quota-details.md), [the transport](transport-details.md), [programs](rare-calls.md) and [commands](command-details.md).
+[Words](words.md) says which of the source's words the manual has dropped, and what they mean.

@@ -28,7 +28,7 @@ On Zen 5 with 256 readers and 1 GiB, unless a row says otherwise.
 
 | What the stamps showed | Change | Rate |
 |---|---|--:|
-| Three misses in five waited for a frame under the lock that eviction needs | [A queue outside the lock](../docs/miss-path.md#a-crowds-queue) | 329 → 413 |
+| Three misses in five waited for a frame under the lock that eviction needs | [A queue outside the lock](../docs/miss-path.md#waiting-for-frames) | 329 → 413 |
 | A quarter of the slack waited for its order to fill | An eighth, while frames are short | 352 → 413 |
 | Woken threads kept upkeep from its core 28% of the time, as the workers had nearly all the daemon's weight | The two weigh the same. Timed by raising upkeep, and built by lowering the workers | 277 → 315 |
 | Choosing a victim waited for memory | Later victims are prefetched | 394 → 413 |

@@ -1,6 +1,6 @@
 # Details of the design
 
-These are the rules and constants that are too fine for the manual. [The last section](#added-by-060) describes 0.6.0, and the others were written for 0.4.0. [The architecture](../docs/architecture.md) defines the terms.
+These are the rules and constants that are too fine for the manual. [The last section](#added-by-060) describes 0.6.0, and the others were written for 0.4.0. [The architecture](../docs/architecture.md) and [a list of words](words.md#the-words-that-went) define the terms.
 
 ## The host's folders
 
