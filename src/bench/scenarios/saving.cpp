@@ -10,18 +10,20 @@ namespace farfence::bench {
 namespace {
 
 constexpr double kAllowedSlowdown = 1.05;
+// The pager sees no hits, so a smaller share first costs hot pages too.
+constexpr unsigned kWarmingTurnsForEachRound = 3;
 constexpr double kHopelessSlowdown = 1.3;
 // Of the native twin's memory. With the first, everything is cached.
 constexpr std::array kLocalShares = {1.2, 0.9, 0.8, 0.7, 0.6, 0.5, 0.35, 0.25};
 
 struct Twinned {
   uint64_t whole_bytes = 0;
+  std::function<void()> far_turn;
   std::function<double()> time_round;  // A turn of each twin. Gives the far one's slowdown.
 };
 
-// The first round warms up.
 double median_slowdown(const Twinned& program, unsigned rounds) {
-  program.time_round();
+  for (unsigned turn = 0; turn < kWarmingTurnsForEachRound * rounds; ++turn) program.far_turn();
   std::vector<double> slowdowns(rounds);
   std::ranges::generate(slowdowns, program.time_round);
   std::ranges::sort(slowdowns);
@@ -94,7 +96,8 @@ Results saving_of_joins(const Setup& setup, const GraphStore& options) {
     const double far_rate = joins_a_second(far);
     return joins_a_second(native) / far_rate;
   };
-  Results results = find_saving(setup, options, cluster, {whole_bytes, time_round});
+  Results results =
+      find_saving(setup, options, cluster, {whole_bytes, [&] { joins_a_second(far); }, time_round});
   native.stop();
   far.stop();
   return results;
@@ -114,7 +117,8 @@ Results run_saving(const Setup& setup, const GraphStore& options) {
     const auto [native, far] = twins.in_turn(0);
     return native.answered.per_second() / far.answered.per_second();
   };
-  return find_saving(setup, options, twins.cluster(), {twins.whole_bytes(), time_round});
+  return find_saving(setup, options, twins.cluster(),
+                     {twins.whole_bytes(), [&] { twins.far_alone(0); }, time_round});
 }
 
 }  // namespace farfence::bench
