@@ -74,7 +74,9 @@ void run(FuzzInput input) {
   HostNode& host = world.hosts.front();
   const bool donors_lie = input.up_to(1) == 0;
   const auto rogue_run = host.state().processes.front()->run;
-  world.promises.covers = [&](const Process& process) { return !donors_lie && process.run != rogue_run; };
+  world.promises.is_promised = [&](const Process& process) {
+    return !donors_lie && process.run != rogue_run;
+  };
   if (donors_lie) {
     world.stage.network.tap = [&](Address /*from*/, Address to, bool is_reply, Message& message) {
       if (is_reply && to == address_of(host.state().id)) spoil_reply(input, message);

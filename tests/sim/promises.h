@@ -50,10 +50,14 @@ class Promises {
   // Data is destroyed only while every page is in two failure domains, so none may ever be lost.
   bool one_loss_at_a_time = false;
   // A process whose channel is scribbled on is promised nothing, and if donors lie, nobody is.
-  std::function<bool(const Process&)> covers = [](const Process&) { return true; };
+  std::function<bool(const Process&)> is_promised = [](const Process&) { return true; };
   bool room_is_scarce = false;  // Or donors may long be out of reach.
 
  private:
+  [[nodiscard]] bool covers(const Process& process) const {
+    return is_promised(process) && !process.awaits_copies;
+  }
+
   struct Watch {
     std::array<std::array<host::CopyRef, host::kMaxCopies>, kExtents> copies{};
     Instant reservation_held_at{};

@@ -51,6 +51,7 @@ struct Process {
   std::unique_ptr<Process> early_child;  // Its snapshot has gone, so it waits for a later one.
   bool early_child_knocks = false;
   Instant stopped_until{};
+  bool awaits_copies = false;  // Inside fork, so it has run nothing, and is promised nothing yet.
   bool has_exited = false;
   bool has_relatives = false;  // Its run has had other processes.
   bool is_owner = true;  // It began its run, and had used the reservation by the time that it first forked.

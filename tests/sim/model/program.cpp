@@ -66,6 +66,7 @@ void Program::fail_writes(Page page) {
 
 Instant Program::step(Thread& thread) {
   thread.asleep = false;
+  if (process_.awaits_copies) return kNever;  // The answer wakes it.
   if (stage_.now() < process_.stopped_until) return process_.stopped_until;
   for (uint32_t left = stage_.between(1, 12); left > 0 && !process_.has_exited; --left) {
     if (!thread.plan.empty()) {

@@ -31,6 +31,8 @@ class Program {
   void flush_and_fork(Extent end);
   // Forks if it is free to, and stands still once the donors have made the clones.
   void stop_inside_fork(Instant until);
+  // The first thing that a child does, if its snapshot may have had one copy.
+  void await_copies();
   [[nodiscard]] bool idle() const;
   [[nodiscard]] bool is_flushing() const { return call_ && call_->kind == channel::Call::flush; }
   // Or may be about to.

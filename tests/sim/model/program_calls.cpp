@@ -225,17 +225,28 @@ void Program::begin_fork(Instant stop_until) {
 
 void Program::renew_snapshot(Kind kind) {
   fork_was_resumed_ = true;
-  ask(kind, {}, [this](Refusal refusal) {
+  ask(kind, {}, [this, kind](Refusal refusal) {
     if (refusal != Refusal::none) {
       stage_.note(process_.name, "loses a child that cannot be served");
       process_.early_child.reset();
       return end_fork();
     }
     if (process_.channel().mailbox.value == 0) return renew_snapshot(Kind::fork_resume);
+    process_.early_child->awaits_copies = kind == Kind::fork_resume;
     awaits_child_ = process_.early_child_knocks = true;
     process_.bells.on_fault();
   });
   give_work(20);
+}
+
+void Program::await_copies() {
+  ask(Kind::await_copies, {}, [this](Refusal refusal) {
+    stage_.note(process_.name,
+                refusal == Refusal::none ? "has waited for its copies" : "ends for lack of copies");
+    process_.has_exited = refusal != Refusal::none;
+    process_.awaits_copies = process_.has_exited;
+    for (Extent extent = 0; extent < kExtents; ++extent) process_.promises.check_extent(process_, extent);
+  });
 }
 
 void Program::end_fork(std::function<void(Refusal)> done) {

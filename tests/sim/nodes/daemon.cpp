@@ -96,6 +96,7 @@ void Daemon::adopt(std::unique_ptr<Process> child, host::Inheritance inheritance
   if (!inheritance.unwritten.empty()) stage.note(process.name, "inherits pages in its parent's outbox");
   services_.emplace_back(*this, process, *open_run(process.run), std::move(inheritance.record.replicas),
                          inheritance.resident, false);
+  if (process.awaits_copies) process.program->await_copies();
   process.program->give_work(30);
 }
 
