@@ -61,6 +61,8 @@ Ten modelled hosts took a third of what six donors could serve, and those had a 
 | The debt may reach 16,384 | At rest within 6 s. But in a cold start on links of unknown rate, which both delay and drop, the faults' p99 rose from 3-5 ms to 170-260 in seven seeds of eight |
 | Overdue reads have a share of their own | At rest as before, and that p99 was 2-9 ms |
 
+At first a read's gaps grew without end. The simulator found one that still waited half a minute after a long cut had been mended. It is now overdue after 40 ms at most.
+
 ## What is left
 
 - With 1% of a core for each node, and copies on all donors, the modelled fleet was not at rest 90 s after an overload, at about eight times its usual traffic. That was before the limit on what witnesses pay for.

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "host/link/link_scheduler.h"
+#include "host/link/retries.h"
 #include "host/replicas/extent_map.h"
 
 namespace farfence::host {
@@ -15,12 +16,12 @@ inline const Copy& copy_after(const Copies& order, DonorIndex donor) {
 }
 
 // The same, if that read has gone unanswered. Null if no donor may be asked again yet. Other processes may be
-// taking every turn, so one is asked in any case each time that a long wait has doubled.
+// taking every turn, so one is asked in any case after a long wait.
 inline const Copy* copy_to_ask_again(const Copies& order, DonorIndex donor, Instant wanted_at,
                                      Instant last_asked, Fleet& fleet, Instant now) {
-  constexpr Duration kLongWait = 500ms;
-  const bool is_overdue = now - last_asked >= std::max<Duration>(4ms, (last_asked - wanted_at) / 2);
-  if (now - last_asked >= std::max(kLongWait, last_asked - wanted_at)) return &copy_after(order, donor);
+  const Duration waited_before = last_asked - wanted_at;
+  if (now - last_asked >= std::clamp<Duration>(waited_before, 500ms, 2s)) return &copy_after(order, donor);
+  const bool is_overdue = now - last_asked >= std::clamp<Duration>(waited_before / 2, 4ms, kLongestHedge);
   for (size_t left = order.size(); left != 0; --left) {
     const Copy& copy = copy_after(order, donor);
     donor = copy.donor();
