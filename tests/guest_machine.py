@@ -19,6 +19,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
+from _pytest.skipping import evaluate_skip_marks
 
 from local_cluster import BUILD, CACHE, execute
 
@@ -154,7 +155,7 @@ def pytest_configure(config):
 @pytest.hookimpl(tryfirst=True)
 def pytest_runtest_protocol(item, nextitem):
     mark = item.get_closest_marker("guest")
-    if not mark or REPORTS:
+    if not mark or REPORTS or evaluate_skip_marks(item):
         return None
     item.ihook.pytest_runtest_logstart(nodeid=item.nodeid, location=item.location)
     visit = pytest.CallInfo.from_call(lambda: _reports_from_guest(item, *mark.args, **mark.kwargs), "call",
