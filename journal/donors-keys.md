@@ -46,7 +46,7 @@ So no session is ever judged again, and a service's read gained no check.
 | The same, to a command | It was possible, and would have got a yes from `ok-to-stop`. A host's listener now uses the host's key, and the command compares that with the 64 bits of the identity |
 | Figures that cancel another host's | `ok-to-stop` summed hosts' sole copies in 64 bits, so one host could wrap the sum to zero. Sums now saturate |
 | That a hello had fewer features, or no history | A caller did not compare the challenge with its hello, so somebody on the path could have turned off the detection of clones. It does now |
-| Another host's `home`, so that its boot seems ended | It is a keyed hash, and now travels encrypted. Whoever recorded it earlier is that host's twin, against which `free-ended-boots` already warns |
+| Another host's `home`, so that its boot seems ended | It is a keyed hash, and now travels encrypted. Whoever recorded it earlier [could lose that host's pages](bugs/recorded-heartbeat-ends-a-boot.md), so a host that checks donors has another |
 | To be a host that needs all the room | Still possible. Hosts have no keys of their own, since the key was stolen from one |
 
 ## Encryption

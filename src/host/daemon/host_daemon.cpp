@@ -284,8 +284,8 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
   };
   const auto cache = Cache::create(cache_options);
   FARFENCE_TRY(cache);
-  const auto state =
-      StateDir::open({options.identity_dir, options.state_dir, options.listen, options.socket_path});
+  const auto state = StateDir::open({options.identity_dir, options.state_dir, options.listen,
+                                     options.socket_path, !options.cluster_keys.trust().takes_any_donor()});
   FARFENCE_TRY(state);
   const absl::Cleanup if_the_start_fails = [&] { state->note_stop(); };
   FARFENCE_TRY(check_for_other_releases(options.state_dir));

@@ -65,9 +65,10 @@ Key host_key_of(const Key& key, const Boot& boot) {
   return boot.salt == Key{} ? key : derive_key(key, "identity", {bytes_in(boot.salt)});
 }
 
-uint64_t home_of(const Key& host_key, const Site& site) {
-  const Key hash =
-      derive_key(host_key, "home", {bytes_in(site.machine), bytes_in(site.hardware), bytes_in(site.listen)});
+// Whoever knows it can pass for the host's next boot. So one that strangers may have read is not kept.
+uint64_t home_of(const Key& host_key, const Site& site, bool is_secret) {
+  const Key hash = derive_key(host_key, is_secret ? "secret home" : "home",
+                              {bytes_in(site.machine), bytes_in(site.hardware), bytes_in(site.listen)});
   uint64_t home = 0;
   std::memcpy(&home, hash.data(), sizeof home);
   return home | 1;
@@ -108,13 +109,14 @@ Result<> check_is_latest(const Places& places, const Boot& boot, const LastStart
 
 // Under other numbers, the records' processes would pass for ended, or strangers for them. Even with no
 // record, a state from elsewhere would free the pages of programs that have begun there since.
-Result<> check_numbers(const Places& places, const FoundState& state, const Succession& next) {
+Result<> check_numbers(const Places& places, const FoundState& state, const Succession& next,
+                       bool has_moved) {
   if (state.kernel_boot != own_kernel_boot()) {
     return fail("the state in {} is from before a reboot, or from another machine; remove that directory",
                 places.state_dir.string());
   }
   if (state.has_records && state.boot.pid_namespace == own_pid_namespace()) return {};
-  if (!state.has_records && state.boot.home == next.boot.home) return {};
+  if (!state.has_records && !has_moved) return {};
   if (sees_into(state.boot.pid_namespace) && living_programs(next.channel_name).empty()) return {};
   return fail(
       "the programs in {} were served from another pid namespace ({}) or address; start the daemon there, "
@@ -204,13 +206,18 @@ Result<Succession> plan_succession(const Places& places, const Key& key,
 
   const Key host_key = host_key_of(key, boot);
   boot.incarnation = next_incarnation(boot);
-  boot.home = home_of(host_key, here);
+  boot.home = home_of(host_key, here, places.checks_donors);
   boot.pid_namespace = own_pid_namespace();
   next.identity_key = derive_key(host_key, "boot", {bytes_in(boot.id)});
   next.daemon_secret = derive_key(host_key, "daemon", {bytes_in(here.kernel_boot)});
   next.channel_prefix = channel_prefix(host_key, here);
   next.channel_name = fmt::format("{}{:016x}", next.channel_prefix, boot.id);
-  if (state) FARFENCE_TRY(check_numbers(places, *state, next));
+  if (state) {
+    const auto was_home = [&](bool is_secret) {
+      return state->boot.home == home_of(host_key, here, is_secret);
+    };
+    FARFENCE_TRY(check_numbers(places, *state, next, !was_home(true) && !was_home(false)));
+  }
   if (!last || last->boot != boot.id) FARFENCE_TRY(check_no_other_programs(next, here, last));
   return next;
 }

@@ -20,6 +20,7 @@ struct Places {
   std::filesystem::path state_dir;     // On tmpfs: survives the daemon, but not a reboot.
   Address listen;
   std::filesystem::path socket;
+  bool checks_donors = false;  // Then only admitted donors can read its heartbeats.
 };
 
 // What a state directory holds.

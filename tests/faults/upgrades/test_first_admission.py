@@ -7,6 +7,7 @@ from pathlib import Path
 
 from local_cluster import BUILD, MiB, execute, farfence, wait_until
 from network.test_admitted_donors import OwnDonorKeys
+from runs import shell
 from upgrades.test_rolling_upgrade import EARLIER_BUILD, Machines
 
 
@@ -61,3 +62,38 @@ def test_node_by_node_with_no_stop(own_network, make_cluster):
                         check=False)
         assert "upgrade this node" in asked.stdout
     rig.verify()
+
+
+def test_what_a_host_said_before_lets_no_stranger_pass_for_its_next_boot(own_network, make_cluster):
+    """Each heartbeat has the home that is in its host's state. A donor notes it when the host joins."""
+    def home_in_state(host):
+        state = open(rig.memory / f"{host}.state/host", "r+b")
+        state.seek(1040)
+        return state
+
+    def passes_with(home):
+        with home_in_state("host1") as state:
+            state.write(home)
+        rig.await_heartbeat("host1", "donor0")
+        rig.restart("donor0", empty=True)
+        rig.await_health()
+        rig.pause("host0")
+        rig.await_heartbeat("host1", "donor0")
+        rig.await_heartbeat("host1", "donor0")
+        [seen] = [host for host in rig.report_of("donor0")["hosts"] if host["name"] == "host0"]
+        rig.resume("host0")
+        return seen["ended"]
+
+    rig = make_cluster(Fleet, first=BUILD, takes_any_donor=True, donors=3, hosts=2)
+    shell(rig, "living", attach="at-once")
+    with home_in_state("host0") as state:
+        overheard = state.read(8)
+    farfence("keygen", "--admission", rig.dir / "admission.key")
+    rig.cli("trust", "--add", "--force")
+    for donor in rig.donors:
+        rig.admit(donor)
+    rig.send_to_all()
+    rig.change("host0", BUILD)
+    assert not passes_with(overheard)
+    with home_in_state("host0") as state:
+        assert passes_with(state.read(8))
