@@ -125,6 +125,7 @@ tests/faults/check.py /dev/shm/record
 forks may have failed for that too, and `--loss` if both copies of something were destroyed. A record grows by a few MB a second.
 
 `pytest -n 4 tests/faults/soak.py` overlaps all the faults for minutes, on nine kinds of fleet, each of which needs two cores. `SOAK_SEEDS` chooses their order.
+Its `test_soak_with_changes` adds a container, replaces and revokes keys, and deletes stores and states, as `test_mixed_changes.py` does briefly.
 `soak_services.py` does the same for threads that spin, donors that half work and a host daemon that stays away.
 
 `scripts/test starved` runs the fault tests six at a time on two cores, with each process in a session of its own, as under systemd. Waits for progress are ten

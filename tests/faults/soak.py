@@ -10,8 +10,11 @@ import time
 
 import pytest
 
+from containers.test_recorded import boxed_recorder
+from engines import Runc
 from local_cluster import MiB, execute, wait_until
 from record import PATIENCE
+from test_mixed_changes import Fleet, change_keys_and_delete_files
 from test_mixed_faults import hinder
 
 SECONDS = float(os.environ.get("SOAK_SECONDS", "100"))
@@ -104,6 +107,19 @@ def test_soak(make_rig, seed, fleet):
     figures = rig.verify(refusals=watch_room, full=bool(room_mib))
     assert figures["resident_samples"] > 0 and figures["samples_below_reservation"] == 0
     assert figures["evictions"] > 0
+
+
+@pytest.mark.parametrize("seed", map(int, os.environ.get("SOAK_SEEDS", "1").split()))
+def test_soak_with_changes(own_network, make_cluster, seed):
+    rig = make_cluster(Fleet, donors=5, hosts=2, polling_cores=2)
+    with Runc(rig) as runc:
+        working = [recorder.do("work") for recorder in [*start_recorders(rig), boxed_recorder(rig, runc)]]
+        dice = random.Random(seed)
+        end_at = time.monotonic() + SECONDS
+        while time.monotonic() < end_at:
+            change_keys_and_delete_files(rig, dice, lambda: disturb(rig, dice, working))
+        figures = rig.verify()
+    assert figures["resident_samples"] > 0 and figures["samples_below_reservation"] == 0
 
 
 def test_forks_are_refused_only_while_unequal_donors_lack_room(make_rig):
