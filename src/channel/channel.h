@@ -104,7 +104,13 @@ enum class Call : uint32_t {
   // do.
   fork_resume,
   await_copies,  // By such a fork's child, before it runs. It is refused if the copies cannot be made up.
+  // Before a move: gives children of fork their own copies of the range's dirty pages, so that those can be
+  // examined. The answer's value is 1 if some could not be given one.
+  unshare,
+  unshare_local,  // The same for so many local pages, at the address in `bytes`.
 };
+
+inline constexpr uint32_t kMostLocalPages = 1 << 14;
 
 enum class Refusal : uint32_t {
   none = 0,
@@ -124,8 +130,7 @@ struct Mailbox {
   Call call;
   PageRange pages;
   std::atomic<uint32_t> fork_edges;  // By the process, for status. Odd throughout a fork, between calls too.
-  uint64_t bytes;                    // no_addresses
-  bool is_for_move;                  // flush: pages that a child shares leave too.
+  uint64_t bytes;                    // no_addresses, unshare_local
   alignas(64) std::atomic<uint32_t> answered;  // By the daemon, to equal `asked`. A shared futex.
   Refusal refusal;
   uint64_t value;

@@ -95,6 +95,7 @@ farfence_unit_test(fetching_test SOURCES paging/evicting/write_habits_test.cpp p
 add_library(farfence_host STATIC
   daemon/arena/kernel_trial.cpp
   daemon/arena/nudges.cpp
+  daemon/arena/sharers.cpp
   daemon/arena/userfault.cpp
   daemon/commands/commands.cpp
   daemon/commands/local_memory.cpp

@@ -295,16 +295,25 @@ PageRange Arena::next_used(PageRange pages) const {
   return {first, used.find(false, first, pages.end()) - first};
 }
 
-bool Arena::write_back(PageRange pages, bool is_for_move) {
-  channel::Channel& channel = host_.evictor.channel();
+bool Arena::write_back(PageRange pages) {
+  const channel::Channel& channel = host_.evictor.channel();
   for (bool all_left = true;; LongCall::let_others_in()) {
     const PageRange step = first_step_of_flush(channel.unprotected, pages);
-    channel.mailbox.is_for_move = is_for_move;
     host_.call(channel::Call::flush, step);
     all_left &= channel.mailbox.value == 0;
     pages = {step.end(), pages.count - step.count};
     if (pages.count == 0) return all_left;
   }
+}
+
+bool Arena::unshare(uintptr_t address, size_t bytes) {
+  channel::Channel& channel = host_.evictor.channel();
+  const std::optional<PageRange> far = pages_at(address, bytes);
+  if (!channel.ends.both_have(channel::kMigrations) || (far && channel.mailbox.fork_edges == 0)) return true;
+  channel.mailbox.bytes = address;
+  far ? host_.call(channel::Call::unshare, *far)
+      : host_.call(channel::Call::unshare_local, {0, static_cast<uint32_t>(pages_for(bytes))});
+  return channel.mailbox.value == 0;
 }
 
 uint32_t Arena::move(PageRange from, Page to) {

@@ -117,7 +117,9 @@ class Arena {
     return host_.evictor.channel().resident.all(true, pages);
   }
   // For pages whose writes are held. False if some dirty page could not leave.
-  bool write_back(PageRange pages, bool is_for_move = false);
+  bool write_back(PageRange pages);
+  // Before pages are moved, far or local. False if a child of fork still shares one that the kernel may hold.
+  [[nodiscard]] bool unshare(uintptr_t address, size_t bytes);
   // Empties pages that are held, so that contents can come.
   void clear(PageRange pages) { commitment_.clear(pages); }
   // Moves as many of the first pages as will go without copying, and returns how many.

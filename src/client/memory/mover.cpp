@@ -138,7 +138,7 @@ long Mover::carry_first(PageRange run, Page to, Users users) {
     if (const uint32_t moved = move(run, to, users)) return moved;
   }
   run.count = std::min(run.count, kBufferPages);
-  for (int tries = 0; users == Users::any && !arena_.write_back(run, /*is_for_move=*/true); ++tries) {
+  for (int tries = 0; users == Users::any && !arena_.write_back(run); ++tries) {
     if (const uint32_t moved = move(run, to, users)) return moved;
     if (tries == kTries) return -EBUSY;
     if (run.count == 1) sys(SYS_nanosleep, &kPause, nullptr);

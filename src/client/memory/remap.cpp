@@ -153,6 +153,7 @@ long MemoryCalls::remap_far(const Span& from, const Span& to, int flags, Usage u
 long MemoryCalls::relocate(const Span& from, const Span& to, int flags, int protection) {
   const bool direct = !to.outside() && arena_.regions().all_free(to.inside);
   const auto stop = direct ? to.inside : find_free_beside(arena_.regions(), from.inside.count, to.inside);
+  if (stop && !arena_.unshare(from.address, from.bytes)) return -EBUSY;
   if (!stop || !make_movable(from.inside, protection)) return -ENOMEM;
   const LongCall whole(arena_, {from.inside, to.inside, *stop});
   Mover mover(arena_, from.inside);

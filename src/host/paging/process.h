@@ -2,6 +2,9 @@
 // simulator with a model.
 #pragma once
 
+#include <atomic>
+#include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -41,6 +44,17 @@ struct PhysicalPage {
 
   uint64_t number = 0;     // Zero if it is in swap, or if that is not known.
   bool is_shared = false;  // Another process maps it too.
+};
+
+// Work towards a process's having some pages to itself. Each field is final once the stage has moved on.
+struct Unsharing {
+  // The partition answers `asking`.
+  enum class Stage : uint8_t { searching, asking, allowed, refused, done };
+
+  std::atomic<Stage> stage = Stage::searching;
+  std::vector<Page> inherited;  // An older process maps these, so nothing holds them for this one.
+  uint64_t copies = 0;          // That younger ones need.
+  bool has_succeeded = false;   // No other page is shared any more.
 };
 
 // Calls on the address space. Each may block for tens of milliseconds while the process forks or changes
@@ -92,6 +106,12 @@ class Surroundings {
   // For each of these pages, which rise. This one may block, as a call on the address space may.
   [[nodiscard]] virtual std::vector<PhysicalPage> memory_of(std::span<const Page> pages) const {
     return std::vector<PhysicalPage>(pages.size());
+  }
+  // The pages rise, and are counted from the address `origin` if they are not far. Null if none can be
+  // shared.
+  virtual std::shared_ptr<Unsharing> unshare(std::vector<Page> /*pages*/,
+                                             std::optional<uint64_t> /*origin*/) {
+    return nullptr;
   }
   // These slots hold nothing.
   virtual void free_outbox_memory(uint32_t /*first_slot*/, uint32_t /*slots*/) {}

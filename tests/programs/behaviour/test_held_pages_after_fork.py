@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from local_cluster import execute
+from local_cluster import compile_c, execute
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
@@ -181,10 +181,41 @@ os._exit(0)
     pytest.param(False, "press()", id="free and chosen beside it"),
     pytest.param(False, "end(child)", id="free after it"),
     pytest.param(True, "end(child)", id="held after it"),
-    pytest.param(True, "", id="held beside it",
-                 marks=pytest.mark.known_bug("mremap-after-fork-loses-a-read", shows="the page was left behind")),
+    pytest.param(True, "", id="held beside it"),
+    pytest.param(True, "press(); fork_stopped()", id="held and chosen beside two"),
+    pytest.param(False, "if os.fork(): os._exit(os.wait()[1])\nend(fork_stopped())", id="free in a child that forks"),
 ])
 def test_mremap_moves_free_pages_and_parts_none_from_its_holder(cluster, held, steps):
     argv = python(MOVER.format(held=held, steps=steps))
     assert execute(argv).stdout == "True\n"
     assert cluster.run(argv, limit="8M", attach="at-once").stdout == "True\n", "the page was left behind"
+
+
+# The mapping is made while the process is small. Half of it has only been read.
+EARLY_MOVER = """
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/uio.h>
+#include <unistd.h>
+enum { BYTES = 1 << 20 };
+int main(int argc, char** argv) {
+  char* early = mmap(0, BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  int ends[2], child;
+  memset(early, 7, BYTES / 2);
+  if (pipe(ends) || memchr(early + BYTES / 2, 7, BYTES / 2)) return 2;
+  if (argc > 1 && vmsplice(ends[1], &(struct iovec){early, 1}, 1, 0) != 1) return 2;
+  if ((child = fork()) == 0) pause();
+  char* grown = mremap(early, BYTES, 64 * BYTES, MREMAP_MAYMOVE);
+  puts(grown == MAP_FAILED ? "refused" : *grown == 7 ? "copied" : "wrong");
+  return kill(child, SIGKILL);
+}"""
+
+
+def test_an_early_mapping_grows_beside_a_child_unless_it_is_held(cluster, tmp_path):
+    program = compile_c(tmp_path / "program", EARLY_MOVER)
+    assert cluster.run([program], attach=None).stdout == "copied\n"
+    assert cluster.run([program, "held"], attach=None).stdout == "refused\n"

@@ -4,18 +4,15 @@
 
 #include "base/linux.h"
 #include "base/proc_files.h"
+#include "host/daemon/arena/page_map.h"
 #include "host/daemon/arena/previews.h"
 #include "host/paging/page_table.h"
 
 namespace farfence::host {
 namespace {
 
-// Documentation/admin-guide/mm/pagemap.rst
-constexpr uint64_t kPagemapPresent = uint64_t{1} << 63;
 constexpr uint64_t kPagemapSwapped = uint64_t{1} << 62;
 constexpr uint64_t kPagemapProtected = uint64_t{1} << 57;
-constexpr uint64_t kPagemapExclusive = uint64_t{1} << 56;
-constexpr uint64_t kPagemapNumber = (uint64_t{1} << 55) - 1;
 constexpr uint64_t kPageIsUnprotected = 1 << 1;  // PAGE_IS_WRITTEN
 // A poison mark looks swapped too, but has the last swap type, which no swap device or migration has.
 constexpr uint64_t kPagemapSwapType = 31;
@@ -26,10 +23,6 @@ bool is_mark(uint64_t entry) {
 
 bool is_mapped(uint64_t entry) {
   return (entry & (kPagemapPresent | kPagemapSwapped)) != 0 && !is_mark(entry);
-}
-
-Fd open_pagemap(int tid) {
-  return Fd(open(fmt::format("/proc/{}/pagemap", tid).c_str(), O_RDONLY | O_CLOEXEC));
 }
 
 }  // namespace
@@ -185,20 +178,14 @@ bool Userfault::await_rest_of_fork(StripeSet reported) {
   return more;
 }
 
-bool Userfault::read_pagemap(const Fd& pagemap, Page first, std::span<uint64_t> entries) const {
-  const auto offset = static_cast<off_t>(address_of(first) / kPageBytes * sizeof(uint64_t));
-  return std::cmp_equal(pread(pagemap.get(), entries.data(), entries.size_bytes(), offset),
-                        entries.size_bytes());
-}
-
 bool Userfault::is_poisoned_in(int pid, Page page) const {
   uint64_t entry = 0;
-  return read_pagemap(open_pagemap(pid), page, {&entry, 1}) && is_mark(entry);
+  return read_pagemap(open_pagemap(pid), address_of(page), {&entry, 1}) && is_mark(entry);
 }
 
 bool Userfault::list_swapped(const Fd& pagemap, PageRange pages, std::vector<ResidentRun>& runs) const {
   std::vector<uint64_t> entries(pages.count);
-  if (!read_pagemap(pagemap, pages.first, entries)) return false;
+  if (!read_pagemap(pagemap, address_of(pages.first), entries)) return false;
   for (uint32_t index = 0; index < pages.count; ++index) {
     if (is_mapped(entries[index]))
       append_resident(runs, pages.first + index, (entries[index] & kPagemapProtected) == 0);
@@ -236,27 +223,9 @@ Result<std::vector<ResidentRun>> Userfault::resident(int tid, const absl::btree_
     if (count < std::ssize(found)) break;
   }
   // Unlike a search, a read fails if the address space is gone.
-  if (uint64_t entry = 0; !read_pagemap(pagemap, 0, {&entry, 1}))
+  if (uint64_t entry = 0; !read_pagemap(pagemap, arena_, {&entry, 1}))
     return fail_errno("cannot open its page map");
   return runs;
-}
-
-std::vector<PhysicalPage> Userfault::memory_of(int tid, std::span<const Page> pages) const {
-  constexpr Page kLongestGap = 64;  // That takes no longer to read than another call would.
-  std::vector<PhysicalPage> memory(pages.size());
-  const Fd pagemap = pages.empty() ? Fd() : open_pagemap(tid);
-  std::vector<uint64_t> entries;
-  for (size_t first = 0, end = 1; first < pages.size(); first = end++) {
-    while (end < pages.size() && pages[end] - pages[end - 1] <= kLongestGap) ++end;
-    entries.resize(pages[end - 1] + 1 - pages[first]);
-    if (!read_pagemap(pagemap, pages[first], entries)) break;
-    for (size_t index = first; index < end; ++index) {
-      const uint64_t entry = entries[pages[index] - pages[first]];
-      if ((entry & kPagemapPresent) != 0)
-        memory[index] = {.number = entry & kPagemapNumber, .is_shared = (entry & kPagemapExclusive) == 0};
-    }
-  }
-  return memory;
 }
 
 AddressSpace::Installed Userfault::install(PageRange pages, const std::byte* contents, bool writable) {

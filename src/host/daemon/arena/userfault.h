@@ -76,9 +76,6 @@ class Userfault final : public AddressSpace {
   [[nodiscard]] Result<std::vector<ResidentRun>> resident(int tid,
                                                           const absl::btree_set<Extent>& extents) const;
 
-  // See Surroundings.
-  [[nodiscard]] std::vector<PhysicalPage> memory_of(int tid, std::span<const Page> pages) const;
-
   Installed install(PageRange pages, const std::byte* contents, bool writable) override;
   bool unprotect(PageRange pages) override;
   bool protect(PageRange pages) override;
@@ -97,7 +94,6 @@ class Userfault final : public AddressSpace {
   [[nodiscard]] std::optional<uint32_t> current_pause() const {
     return paused_ ? paused_->current_pause() : std::nullopt;
   }
-  bool read_pagemap(const Fd& pagemap, Page first, std::span<uint64_t> entries) const;
   // Adds those that are in swap or migrating, and are no mere marks.
   bool list_swapped(const Fd& pagemap, PageRange pages, std::vector<ResidentRun>& runs) const;
 

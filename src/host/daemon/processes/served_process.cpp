@@ -7,6 +7,8 @@
 
 #include "base/log_writer.h"
 #include "base/process.h"
+#include "host/daemon/arena/page_map.h"
+#include "host/daemon/arena/sharers.h"
 #include "host/daemon/sampler/readings.h"
 
 namespace farfence::host {
@@ -90,6 +92,15 @@ void ServedProcess::free_outbox_memory(uint32_t first_slot, uint32_t slots) {
 }
 
 uint64_t ServedProcess::page_faults() const { return faults_completed(fmt::format("/proc/{}", pid_.load())); }
+
+std::vector<PhysicalPage> ServedProcess::memory_of(std::span<const Page> pages) const {
+  return memory_in(origin_.replicas->record.client.evictor_tid, origin_.arena->address_of(0), pages);
+}
+
+std::shared_ptr<Unsharing> ServedProcess::unshare(std::vector<Page> pages, std::optional<uint64_t> origin) {
+  return begin_unsharing(pid_, origin_.replicas->record.client.evictor_tid,
+                         origin.value_or(origin_.arena->address_of(0)), std::move(pages));
+}
 
 Result<ChildRecord> ServedProcess::expect_child() {
   auto child = host_.nursery.expect_child();

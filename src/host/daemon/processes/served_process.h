@@ -125,9 +125,8 @@ class ServedProcess final : private Surroundings, private FaultSource {
   [[nodiscard]] bool has_ends_to_tend() const override { return host_.nursery.has_ends_to_tend(); }
   [[nodiscard]] bool is_stopping() const override { return host_.nursery.is_stopping(); }
   [[nodiscard]] uint64_t page_faults() const override;
-  [[nodiscard]] std::vector<PhysicalPage> memory_of(std::span<const Page> pages) const override {
-    return origin_.arena->memory_of(origin_.replicas->record.client.evictor_tid, pages);
-  }
+  [[nodiscard]] std::vector<PhysicalPage> memory_of(std::span<const Page> pages) const override;
+  std::shared_ptr<Unsharing> unshare(std::vector<Page> pages, std::optional<uint64_t> origin) override;
   void free_outbox_memory(uint32_t first_slot, uint32_t slots) override;
   [[nodiscard]] bool has_one_visitor() override { return pooled_.has_one_visitor(); }
 

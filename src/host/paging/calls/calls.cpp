@@ -1,6 +1,7 @@
 #include "host/paging/calls/calls.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/units.h"
 #include "host/paging/parents_copies.h"
@@ -119,6 +120,9 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
       return discard(call);
     case Kind::flush:
       return flush(call);
+    case Kind::unshare:
+    case Kind::unshare_local:
+      return unshare(call);
     case Kind::take_in:
       return take_in(call.pages);
     case Kind::lacks_room:
@@ -326,6 +330,31 @@ Calls::Verdict Calls::flush(Call& call) {
       call.value += is_mapped_dirty(context_.table.state(page)) ? 1 : 0;
   }
   return end_slice(call);
+}
+
+Calls::Verdict Calls::unshare(Call& call) {
+  using Stage = Unsharing::Stage;
+  Examiner& examiner = eviction_.examiner();
+  const bool is_far = call.kind == Kind::unshare;
+  if (!std::exchange(call.begun, true)) {
+    if (!is_far && call.pages.count > channel::kMostLocalPages) return Refusal::invalid;
+    examiner.note_dirty_pages();
+    std::vector<Page> pages = is_far ? examiner.unexamined_in(call.pages) : std::vector<Page>(call.pages.count);
+    if (!is_far) std::iota(pages.begin(), pages.end(), 0);
+    const auto origin = is_far ? std::nullopt : std::optional(context_.channel.mailbox.bytes);
+    if (!pages.empty()) call.unsharing = context_.surroundings.unshare(std::move(pages), origin);
+  }
+  if (!call.unsharing) return Refusal::none;
+  Unsharing& unsharing = *call.unsharing;
+  if (unsharing.stage == Stage::asking) {
+    uint64_t granted = 0;
+    while (granted < unsharing.copies && context_.frames.ask_to_copy() != Copying::must_wait) ++granted;
+    unsharing.stage = granted == unsharing.copies ? Stage::allowed : Stage::refused;
+  }
+  if (unsharing.stage != Stage::done) return std::nullopt;
+  if (is_far) std::ranges::for_each(unsharing.inherited, [&](Page page) { examiner.excuse(page); });
+  call.value = unsharing.has_succeeded ? 0 : 1;
+  return Refusal::none;
 }
 
 // A page whose `used` bit is set has been found already by a new daemon, and may even have left again.

@@ -43,6 +43,7 @@ class Calls {
     size_t backed = 0;
     std::optional<channel::Refusal> refusal;
     uint64_t value = 0;  // Of the answer.
+    std::shared_ptr<Unsharing> unsharing;
     uint64_t lost_before = 0;
     bool begun = false;
     bool deserves_retry = false;
@@ -60,6 +61,7 @@ class Calls {
   Verdict unback(Call& call);
   Verdict discard(Call& call);
   Verdict flush(Call& call);
+  Verdict unshare(Call& call);
   Verdict take_in(PageRange pages);
   channel::Refusal look_before_fork(Call& call, Instant now);
   Verdict await_copies(Call& call, Instant now);

@@ -69,11 +69,7 @@ Examiner::Findings Examiner::begin_for_victims(size_t order) {
 PageRange Examiner::begin_for_flush(PageRange pages, size_t order) {
   if (unexamined_.is_unused()) return {pages.end(), 0};
   const PageRange window = first_window(pages);
-  const std::vector<Page> shared = begin(window, order);
-  // Otherwise no mapping could move while a child lives. See journal/bugs/mremap-after-fork-loses-a-read.md.
-  if (context_.channel.mailbox.is_for_move) {
-    for (const Page page : shared) unexamined_.erase(page);
-  }
+  begin(window, order);
   return {window.end(), pages.count - window.count};
 }
 
@@ -90,16 +86,21 @@ PageRange Examiner::first_window(PageRange pages) const {
   return {pages.first, context_.channel.foreign.find(true, pages.first + 1, last) - pages.first};
 }
 
-std::vector<Page> Examiner::begin(PageRange window, size_t order) {
+std::vector<Page> Examiner::unexamined_in(PageRange range) const {
   std::vector<Page> pages;
-  for (Extent extent = extent_of(window.first); first_page_of(extent) < window.end(); ++extent) {
+  for (Extent extent = extent_of(range.first); first_page_of(extent) < range.end(); ++extent) {
     const SparsePages::Bits bits = unexamined_.in(extent);
     for (uint32_t offset = bits.any() ? 0 : kExtentPages; offset < kExtentPages; ++offset) {
       const Page page = first_page_of(extent) + offset;
-      if (bits[offset] && window.contains(page) && is_mapped_dirty(context_.table.state(page)))
+      if (bits[offset] && range.contains(page) && is_mapped_dirty(context_.table.state(page)))
         pages.push_back(page);
     }
   }
+  return pages;
+}
+
+std::vector<Page> Examiner::begin(PageRange window, size_t order) {
+  const std::vector<Page> pages = unexamined_in(window);
   const std::vector<PhysicalPage> memory = context_.surroundings.memory_of(pages);
   std::vector<Page> shared;
   uint32_t swapped = 0;

@@ -37,6 +37,9 @@ class Examiner {
   // Once they are no longer held.
   void note_dirty_pages();
   [[nodiscard]] bool must_examine(Page dirty) const { return has_forked_ || unexamined_.contains(dirty); }
+  [[nodiscard]] std::vector<Page> unexamined_in(PageRange range) const;
+  // It is known in another way that nothing holds the page for this process.
+  void excuse(Page page) { unexamined_.erase(page); }
 
   // Sets a victim aside until it has been examined.
   void add_victim(Page page);
