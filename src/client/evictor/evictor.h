@@ -84,6 +84,13 @@ class Evictor {
   [[nodiscard]] channel::Channel& channel() const { return *channel_; }
   [[nodiscard]] uintptr_t arena_address() const { return ready_.arena_address; }
   Userfaults& userfaults() { return userfaults_; }
+  // Once it returns, no order touches these pages. Under the host link's mutex, as is the next.
+  void spare(PageRange pages) {
+    PageRemover::spare(pages);
+    have_done([] {});
+  }
+  static void stop_sparing() { PageRemover::spare({}); }
+
   PageMarks& unreachable_zeros() { return remover_.unreachable_zeros(); }
   PageMarks& read_only_pages() { return remover_.read_only_pages(); }
 

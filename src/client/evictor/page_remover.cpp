@@ -49,6 +49,15 @@ void empty_or_trap(uintptr_t address, size_t bytes) {
   if (sys(SYS_madvise, address, bytes, MADV_DONTNEED_LOCKED) < 0) __builtin_trap();
 }
 
+constinit std::atomic<PageRange> spared_pages;
+
+// The daemon may not yet know that a local mapping has taken their place. They are foreign before they cease
+// to be spared.
+bool must_spare(const channel::Channel& channel, PageRange pages) {
+  const PageRange spared = spared_pages;
+  return (pages.first < spared.end() && spared.first < pages.end()) || !channel.foreign.all(false, pages);
+}
+
 // No sooner than it is needed, since RLIMIT_DATA counts it.
 long open_part(uintptr_t address) { return sys(SYS_mprotect, address, kPartBytes, kReadWrite); }
 
@@ -124,11 +133,7 @@ void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, ui
   const auto steps = std::span(order.steps).first(order.step_count);
   const size_t first = evictor * kPlacesEach;
   if (steps.empty()) return migrate_in_place(channel, order, staged_at(first));
-  if (steps[0].action == Action::discard) {
-    const PageRange pages = steps[0].pages;
-    return as_ordered(channel.removals, removing_, pages,
-                      [&] { empty_or_trap(address_of(pages.first), bytes_of(pages.count)); });
-  }
+  if (steps[0].action == Action::discard) return discard(channel, steps[0].pages);
   size_t end = first;
   {
     Pauses::Moves moves(pauses_, channel.pause,
@@ -136,13 +141,14 @@ void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, ui
     for (const channel::Step& step : steps) {
       const Pages pages = remaining.first(step.pages.count);
       remaining = remaining.subspan(pages.size());
-      if (step.action == Action::drop) {
+      const bool is_spared = must_spare(channel, step.pages);
+      if (step.action == Action::drop && !is_spared) {
         drops.ranges[drops.count] = {reinterpret_cast<void*>(address_of(step.pages.first)),
                                      bytes_of(pages.size())};
         drops.outcomes[drops.count++] = pages.data();
         continue;
       }
-      if (step.action != Action::move || !userfaults_->are_tied()) {
+      if (step.action != Action::move || is_spared || !userfaults_->are_tied()) {
         report(pages, Outcome::stayed);
         continue;
       }
@@ -163,10 +169,23 @@ void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, ui
   drop(drops, staged_at(first), bytes_of(end - first));
 }
 
+void PageRemover::spare(PageRange pages) { spared_pages = pages; }
+
+void PageRemover::discard(channel::Channel& channel, PageRange pages) {
+  as_ordered(channel.removals, removing_, pages, [&] {
+    for (Page page = pages.first; (page = channel.foreign.find(false, page, pages.end())) != pages.end();) {
+      const Page end = channel.foreign.find(true, page + 1, pages.end());
+      empty_or_trap(address_of(page), bytes_of(end - page));
+      page = end;
+    }
+  });
+}
+
 // The daemon sees for itself which pages have moved.
 void PageRemover::migrate_in_place(const channel::Channel& channel, const channel::Order& order,
                                    uintptr_t staged) const {
   const auto [pages, swapped] = channel.migrations[&order - channel.orders.data()];
+  if (must_spare(channel, pages)) return;
   for (const channel::OrderedPage& page : std::span(order.pages).first(swapped))
     std::ignore = read_page(staged, address_of(page.slot));
   if (swapped != 0) empty_or_trap(staged, kPageBytes);

@@ -40,6 +40,8 @@ class PageRemover {
   PageMarks& unreachable_zeros() { return unreachable_zeros_; }
   // Pages that are neither writable nor locked. They are copied and dropped, which is slow.
   PageMarks& read_only_pages() { return read_only_pages_; }
+  // Orders that begin from now on leave these pages alone, as they do foreign ones.
+  static void spare(PageRange pages);
 
  private:
   using Pages = std::span<channel::OrderedPage>;
@@ -67,6 +69,7 @@ class PageRemover {
   static constexpr size_t kPlaces = channel::kEvictors * kPlacesEach;
 
   [[nodiscard]] uintptr_t address_of(Page page) const { return arena_ + bytes_of(page); }
+  void discard(channel::Channel& channel, PageRange pages);
   void migrate_in_place(const channel::Channel& channel, const channel::Order& order, uintptr_t staged) const;
   void drop(Drops& drops, uintptr_t staged, size_t staged_bytes) const;
   void drop_by_moving(channel::Removals& removals, const Drops& drops, size_t first, size_t end);

@@ -163,15 +163,17 @@ void Arena::poison(PageRange pages) {
   }
 }
 
-// The old mapping stays in place, so that threads wait there.
+// Nothing here touches what is mapped there, since no page is still locked or used when it is replaced.
 void Arena::cede(PageRange pages) {
+  host_.evictor.channel().foreign.set(pages, true);
+  set_flag(pages, &Usage::locked, false);
+  recount_locks();
   regions_.for_each(pages, [&](const Region& region) {
     if (region.usage.is_foreign()) return;
-    replace(region.pages, {});
     commitment_.clear(region.pages);
+    replace(region.pages, {});
   });
   regions_.assign(pages, {Usage::Kind::foreign});
-  host_.evictor.channel().foreign.set(pages, true);
 }
 
 farfence_error Arena::protect(PageRange pages, int protection) {

@@ -76,8 +76,14 @@ class Arena {
   // Whether RLIMIT_DATA lets the pages become writable. With contents to come, the caller of `map` asks it.
   [[nodiscard]] bool kernel_would_open(PageRange pages) const;
   void unmap(PageRange pages);
-  // Makes way for the caller to map something local over the pages, which it holds until it has.
+  // Gives the pages up to a local mapping, which may be there already. The caller holds them until it is.
   void cede(PageRange pages);
+  // The same, if `replace_them` says that it has changed what is mapped there. If not, they are as they were.
+  void cede_if(PageRange pages, auto replace_them) {
+    host_.evictor.spare(pages);
+    if (replace_them()) cede(pages);
+    Evictor::stop_sparing();
+  }
   // Whether the process's limits let the foreign ones among the pages become far. With PROT_NONE, those for
   // which they do are replaced at once.
   [[nodiscard]] bool prepare_to_take_back(PageRange pages, int protection) const;

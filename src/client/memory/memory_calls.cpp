@@ -43,6 +43,17 @@ bool limits_allow_more(size_t bytes) {
   return trial >= 0;
 }
 
+// In place, and only for a moment. ENOMEM may mean just that there is no room for that.
+long try_growing(uintptr_t address, size_t bytes, size_t new_bytes) {
+  const long result = sys(SYS_mremap, address, bytes, new_bytes, 0);
+  if (result >= 0 && new_bytes != bytes) sys(SYS_munmap, address + bytes, new_bytes - bytes);
+  return result;
+}
+
+bool is_all_mapped(uintptr_t address, size_t bytes) {
+  return sys(SYS_msync, address, bytes, MS_ASYNC) != -ENOMEM;
+}
+
 }  // namespace
 
 MemoryCalls::Span MemoryCalls::span_of(uintptr_t address, size_t bytes) const {
@@ -131,27 +142,31 @@ long MemoryCalls::map_far(const Span& span, int protection, int flags) {
   return static_cast<long>(span.address);
 }
 
-// The destination must be emptied before the kernel replaces it. So all that the kernel may refuse, but the
-// last move, is asked of it first.
+// The move is one call, and far pages are given up only after it. Linux checks the number of mappings before
+// it unmaps the destination, but some versions check other things later. So those are asked of it first.
 long MemoryCalls::move_local_mapping(const Span& from, const Span& to, int flags) {
-  if (to.outside()) return sys(SYS_mremap, from.address, from.bytes, to.bytes, flags, to.address);
+  const auto move = [&] { return sys(SYS_mremap, from.address, from.bytes, to.bytes, flags, to.address); };
+  if (to.outside()) return move();
   const Hold hold = arena_.hold_access(to.inside);
   const SpareMappings spare;
   if (!SpareMappings::suffice()) return -ENOMEM;
-  long resized = sys(SYS_mremap, from.address, from.bytes, to.bytes, flags & ~MREMAP_FIXED, to.address);
-  if (resized == -EFAULT && (flags & MREMAP_DONTUNMAP) != 0) {
-    // Several mappings, which only a fixed move can take. It adds their size to the process's.
-    resized = limits_allow_more(to.bytes) ? static_cast<long>(from.address) : -ENOMEM;
-  } else {
-    flags &= ~MREMAP_DONTUNMAP;
-  }
-  if (resized < 0) return resized;
-  arena_.cede(to.inside);
-  const long result = sys(SYS_mremap, resized, to.bytes, to.bytes, flags, to.address);
-  if (result >= 0) return result;
-  if (static_cast<uintptr_t>(resized) != from.address)
-    stop_program({"cannot finish moving a mapping: ", cause_of(result)});
-  unmap_inside(to.inside);
+  const bool leaves_source = (flags & MREMAP_DONTUNMAP) != 0;
+  const size_t kept = std::min(from.bytes, to.bytes);
+  const long trial = try_growing(from.address, kept, to.bytes);
+  if (trial < 0 && trial != -ENOMEM) return trial;
+  const size_t added = leaves_source ? to.bytes : trial < 0 ? to.bytes - kept : 0;
+  if (added != 0 && !limits_allow_more(added)) return -ENOMEM;
+  // A move of several mappings can fail halfway.
+  const bool fails_unseen = leaves_source && try_growing(from.address, kept, kept + kPageBytes) == -EFAULT;
+
+  long result = 0;
+  bool has_changed = false;
+  arena_.cede_if(to.inside, [&] {
+    result = move();
+    return has_changed = result >= 0 || fails_unseen || !is_all_mapped(from.address, kept) ||
+                         !is_all_mapped(to.address, to.bytes);
+  });
+  if (result < 0 && has_changed) unmap_inside(to.inside);
   return result;
 }
 

@@ -124,7 +124,8 @@ long grow_into_far_memory(Attachment& attachment, uintptr_t address, size_t byte
   const auto must = [](long result) {
     if (result < 0) stop_program({"cannot finish moving a mapping: ", cause_of(result)});
   };
-  if (!attachment.arena.unshare(address, bytes) || stays_held(attachment.host.evictor, address, bytes)) return -EBUSY;
+  if (!attachment.arena.unshare(address, bytes) || stays_held(attachment.host.evictor, address, bytes))
+    return -EBUSY;
   const long grown = map_far_like(calls, new_bytes, bytes, traits);
   if (grown < 0) return grown;
   const long aside = calls.mmap(0, bytes, PROT_NONE, kAnonymous, -1, 0);

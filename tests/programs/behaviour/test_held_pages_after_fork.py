@@ -5,7 +5,8 @@ import sys
 
 import pytest
 
-from local_cluster import compile_c, execute
+from local_cluster import execute
+from test_loaded_code import compile_c
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 

@@ -68,7 +68,6 @@ int main(void) {
 
 
 @pytest.mark.skipif(MAX_MAP_COUNT > 65530, reason="the limit has been raised")
-@pytest.mark.known_bug("mremap-at-the-limit-on-mappings", shows="lost its destination", depends_on_timing=True)
 def test_a_move_that_runs_out_of_mappings_keeps_its_destination(tmp_path):
     program = compile_c(tmp_path / "program", MOVER)
     with Cluster() as cluster, subprocess.Popen([*cluster.prefix(), program], stdin=subprocess.PIPE,
@@ -80,3 +79,34 @@ def test_a_move_that_runs_out_of_mappings_keeps_its_destination(tmp_path):
         cluster.resume("host0")
         assert mover.wait(60) != 1, "it lost its destination"
     assert mover.returncode == 0
+
+
+# While one thread keeps pages leaving, it moves local memory over far memory that is partly in the cache.
+REPLACER = """
+#define _GNU_SOURCE
+#include <pthread.h>
+#include <string.h>
+#include <sys/mman.h>
+enum { BYTES = 1 << 20, WRITABLE = PROT_READ | PROT_WRITE, FAR = MAP_PRIVATE | MAP_ANONYMOUS };
+void* press(void* other) {
+  for (;;) memset(other, 1, 16 * BYTES);
+}
+int main(void) {
+  pthread_t thread;
+  char* far = mmap(0, 4 * BYTES, WRITABLE, FAR, -1, 0);
+  if (pthread_create(&thread, 0, press, mmap(0, 16 * BYTES, WRITABLE, FAR, -1, 0))) return 2;
+  for (int round = 0; round < 100; ++round) {
+    char* local = memset(mmap(0, 4 * BYTES, WRITABLE, FAR | MAP_STACK, -1, 0), 7, 4 * BYTES);
+    memset(far, 1, 4 * BYTES);
+    if (round % 2 != 0 && memchr(far, 7, 4 * BYTES)) return 3;
+    if (mremap(local, 4 * BYTES, 4 * BYTES, MREMAP_MAYMOVE | MREMAP_FIXED, far) != far) return 4;
+    if (*far != 7 || memcmp(far, far + 1, 4 * BYTES - 1)) return 5;
+    if (mmap(far, 4 * BYTES, WRITABLE, FAR | MAP_FIXED, -1, 0) != far || memchr(far, 7, 4 * BYTES)) return 6;
+  }
+}"""
+
+
+def test_no_order_for_far_pages_touches_what_has_replaced_them(tmp_path):
+    program = compile_c(tmp_path / "program", REPLACER)
+    with Cluster() as cluster:
+        cluster.run([program], limit="4M", attach="at-once")

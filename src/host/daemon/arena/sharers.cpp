@@ -1,6 +1,5 @@
 #include "host/daemon/arena/sharers.h"
 
-#include <sys/stat.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -15,22 +14,35 @@
 namespace farfence::host {
 namespace {
 
-// A fork keeps it, and exec draws another. Reading it waits for no process.
-std::string start_of_stack(int tid) {
-  constexpr int kFieldsAfterName = 26;
-  const std::string stat = text_in(fmt::format("/proc/{}/stat", tid));
-  std::istringstream fields(stat.substr(stat.rfind(')') + 1));
-  std::string field;
-  for (int count = 0; count < kFieldsAfterName; ++count) fields >> field;
-  return field;
-}
+// From /proc/PID/stat. It is all zeros once the process has gone.
+struct Birth {
+  explicit Birth(int its_pid) : pid(its_pid) {
+    constexpr int kBeforeTick = 19;
+    constexpr int kBeforeStack = 5;
+    const std::string stat = text_in(fmt::format("/proc/{}/stat", pid));
+    std::istringstream fields(stat.substr(stat.rfind(')') + 1));
+    const auto after = [&](int others) {
+      std::string skipped;
+      while (others-- != 0) fields >> skipped;
+      uint64_t number = 0;
+      fields >> number;
+      return number;
+    };
+    tick = after(kBeforeTick);
+    stack = after(kBeforeStack);
+  }
 
-// Each later process has a higher one. It is unknown once the process has gone.
-std::optional<uint64_t> serial_number_of(int pid) {
-  struct stat status{};
-  if (fstat(open_pidfd(pid).get(), &status) != 0) return std::nullopt;
-  return status.st_ino;
-}
+  // Within a tick of the clock, ids rise by little, or begin again. A pidfd's inode does not always rise.
+  [[nodiscard]] bool is_after(const Birth& other) const {
+    constexpr int kMostInATick = 1 << 14;
+    if (tick != other.tick) return tick > other.tick;
+    return (pid > other.pid) == (std::abs(pid - other.pid) < kMostInATick);
+  }
+
+  int pid;
+  uint64_t tick = 0;
+  uint64_t stack = 0;  // Where it starts. A fork keeps that, and exec draws another.
+};
 
 // The kernel maps this one wherever local memory has only been read.
 uint64_t number_of_zero_page() {
@@ -58,7 +70,8 @@ class Sharers {
       for (const int child : younger) give_copies_to(child);
     }
     // A child that is ending is out of sight a while before it lets go.
-    for (int look = 0; look < kLooks && !keep_shared().empty(); ++look) std::this_thread::sleep_for(kBetweenLooks);
+    for (int look = 0; look < kLooks && !keep_shared().empty(); ++look)
+      std::this_thread::sleep_for(kBetweenLooks);
     unsharing->has_succeeded = pages_.empty();
   }
 
@@ -78,7 +91,8 @@ class Sharers {
     const std::vector<PhysicalPage> theirs = memory_in(pid, origin_, pages);
     std::vector<Page> shared;
     for (size_t index = 0; index < pages.size(); ++index) {
-      if (ours[index].is_present() && ours[index].number == theirs[index].number) shared.push_back(pages[index]);
+      if (ours[index].is_present() && ours[index].number == theirs[index].number)
+        shared.push_back(pages[index]);
     }
     return shared;
   }
@@ -88,12 +102,13 @@ class Sharers {
   std::vector<int> sort_relatives(std::vector<Page>& inherited) {
     std::vector<int> younger;
     if (pages_.empty()) return younger;
-    const std::string stack = start_of_stack(tid_);
-    const std::optional<uint64_t> own = serial_number_of(pid_);
+    const Birth own(pid_);
+    const uint64_t stack = Birth(tid_).stack;  // Its first thread may have ended.
+    if (own.tick == 0) return younger;
     for (const int pid : all_process_ids()) {
-      const auto other = pid != pid_ && start_of_stack(pid) == stack ? serial_number_of(pid) : std::nullopt;
-      if (!own || !other) continue;
-      if (*other > *own) {
+      const Birth other(pid);
+      if (pid == pid_ || other.tick == 0 || other.stack != stack) continue;
+      if (other.is_after(own)) {
         younger.push_back(pid);
         continue;
       }

@@ -1,6 +1,7 @@
 // A page that a child maps can be neither examined nor moved (see paging/evicting/examiner.h), and mremap
 // cannot leave it where it is. So the children are given copies. The daemon has only to read the page there
-// with process_vm_readv, since the kernel copies a shared page before it pins it. That works on a stopped child.
+// with process_vm_readv, since the kernel copies a shared page before it pins it. That works on a stopped
+// child.
 //
 // A holder that writes took hold while one process alone had the page, and all others that map it were forked
 // later. So only the oldest can lose by a copy. It is never given one, and any other needs no examination.

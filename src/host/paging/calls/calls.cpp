@@ -339,7 +339,8 @@ Calls::Verdict Calls::unshare(Call& call) {
   if (!std::exchange(call.begun, true)) {
     if (!is_far && call.pages.count > channel::kMostLocalPages) return Refusal::invalid;
     examiner.note_dirty_pages();
-    std::vector<Page> pages = is_far ? examiner.unexamined_in(call.pages) : std::vector<Page>(call.pages.count);
+    std::vector<Page> pages =
+        is_far ? examiner.unexamined_in(call.pages) : std::vector<Page>(call.pages.count);
     if (!is_far) std::iota(pages.begin(), pages.end(), 0);
     const auto origin = is_far ? std::nullopt : std::optional(context_.channel.mailbox.bytes);
     if (!pages.empty()) call.unsharing = context_.surroundings.unshare(std::move(pages), origin);
