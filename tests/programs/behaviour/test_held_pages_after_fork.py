@@ -220,3 +220,19 @@ def test_an_early_mapping_grows_beside_a_child_unless_it_is_held(cluster, tmp_pa
     program = compile_c(tmp_path / "program", EARLY_MOVER)
     assert cluster.run([program], attach=None).stdout == "copied\n"
     assert cluster.run([program, "held"], attach=None).stdout == "refused\n"
+
+
+def test_through_kills_of_both_daemons(cluster):
+    steps = f"""end(child)
+print(flush=True)
+while not select.select([sys.stdin], [], [], 0)[0]:
+    child = fork_stopped()
+    press(1)
+    libc.mremap(ctypes.c_void_p(start), size, 2 * size, 1)  # It is refused.
+    end(child)"""
+    holder = cluster.start(python("import select" + HOLDER.format(steps=steps)), limit="8M", attach="at-once")
+    assert holder.stdout.readline()
+    for node in ["host0", "donor0", "host0", "host0"]:
+        cluster.restart(node)
+    print(file=holder.stdin, flush=True)
+    assert holder.stdout.readline() == "True\n"
