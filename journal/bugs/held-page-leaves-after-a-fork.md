@@ -8,6 +8,6 @@ a dead one, on Linux 6.12 and 6.18. The program never wrote to the buffer, so Li
 **Cause.** `UFFDIO_MOVE` refuses a page that a fork has ever shared, so the evictor wrote to it first. With a holder, that write makes a copy, and [the test](../held-pages.md) then found the copy free.
 A read-only page was tested in place, but `mbind` passes over a page that a child maps, and reports success.
 
-**Fix.** Such a page is [examined before it is ordered out](../held-pages-after-fork.md). [One case of `mremap`](mremap-after-fork-loses-a-read.md) is left.
+**Fix.** Such a page is [examined before it is ordered out](../held-pages-after-fork.md). [`mremap`](mremap-after-fork-loses-a-read.md) needs more.
 
 **Tests.** `test_direct_reads_from_nfs_arrive_in_pages_that_a_fork_has_shared` in `tests/programs/behaviour/test_kernels.py`, where 0.6.1 lost both reads on both kernels, and `test_held_pages_after_fork.py` beside it.

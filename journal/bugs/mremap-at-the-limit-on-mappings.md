@@ -1,4 +1,4 @@
-# Near `vm.max_map_count`, a refused `mremap` unmapped its destination (partly open)
+# Near `vm.max_map_count`, a refused `mremap` unmapped its destination
 
 **Found by** a model, reading its fix of [refused moves](refused-mremap-destroys-its-destination.md). Another confirmed it.
 
@@ -21,10 +21,10 @@ Our first version let them go on before the source was unmapped, and 2 runs of 3
 A later model showed that `shmat` did not wait, and that a fixed `mmap` could lose its destination in the same way. `shmat` now waits. A move within far memory, or a fixed `mmap` of it, also splits its ranges off first,
 by giving them advice that differs from their neighbours'. The later steps then need no mapping, whatever other threads do. That costs four calls for a move. The evictor makes them, since our first version killed a program whose filter forbids `madvise`.
 
-**Limit.** Inline calls and the loader do not wait, and a move between local and far memory ends in the kernel's own `mremap`, which wants spare mappings anyway. If they use those up, the destination is unmapped, as Linux 6.12 leaves it after most late failures of `mremap`, or the program is stopped with a message.
+**What that left.** Inline calls and the loader do not wait, and a move between local and far memory ends in the kernel's own `mremap`, which wants spare mappings anyway. If they used those up, the destination was unmapped, or the program was stopped with a message.
 A fix would have to keep mappings for the move, make it one call, or hold those threads.
 
-| Way | Why not |
+| Way | Why we first thought not |
 |---|---|
 | Keep mappings for it | Linux has one count for the process. A spare one must be given back before the step that needs it, and another thread can take it in between |
 | Make it one call | An absent page is known by its address, so a far move must change the table and the mappings in separate steps |
@@ -35,15 +35,21 @@ A fix would have to keep mappings for the move, make it one call, or hold those 
 
 The loader's `mmap` could be made to wait, but its `mprotect`, which also splits mappings, is an inline call like any other.
 
-**A second attempt,** by another model, found that the third way need not involve the daemon, so a fix probably exists. It is not built.
+**The second fix.** Another model found that the third way need not involve the daemon. In a probe on Linux 7.3, a rival thread kept the process at the limit. The kernel's own `mremap` was refused 1,171 times, and kept its destination each time.
+So local memory now replaces far memory in that one call, and the far pages are given up only after it.
 
-In a probe on Linux 7.3, a rival thread kept the process at the limit. The kernel's own `mremap` was refused 1,171 times, and kept its destination each time. So one call is safe, if far pages are given up only after it.
+1. The caller names the destination to the evictor, and waits for the orders that have begun. Later ones leave it alone.
+2. It makes the call. If that fails, and both ranges are still mapped, nothing has changed.
+3. Otherwise it marks the pages foreign, and has them discarded. The evictor passes over foreign pages in any order, so it does not matter what an earlier or restarted daemon believes.
 
-1. The caller keeps the evictor from the destination, as `MappingChange` does for moves. That must cover drops and discards too.
-2. It makes the one call. If that fails, nothing has changed.
-3. It marks the pages foreign, lets the evictor go on, and discards them. The evictor passes over foreign pages in any order, so it does not matter what an old or restarted daemon believes.
+The kernel's other refusals used to be met by a first move, which could not be undone. Now the source is grown in place for a moment, and the limits are tried with a private mapping. So `RLIMIT_DATA` can refuse the growth of a shared one.
+Each step of an order pays one look at the foreign bits.
 
-That adds a check to every eviction, and `cede` must then touch no mapping. A move that also grows needs another way to meet the kernel's other refusals first, since today's trial can move the source.
+**What is left,** by reading.
 
-**Tests.** `RefusedMremap.*` and `RefusedMmap.*`. Linux 6.12 was read, not run.
-The limit shows in `test_a_move_that_runs_out_of_mappings_keeps_its_destination`, in `tests/programs/behaviour/test_refused_layouts.py`, which is expected to fail.
+- A move of several mappings that the kernel gives up halfway loses its destination, as in Linux. With `MREMAP_DONTUNMAP` any failure of such a move counts as that.
+- Taking back the addresses of a file that lay in far memory can need a mapping for each band. If a rival takes the last one just then, the program is stopped with a message, as in `munmap`.
+- A page that the daemon is mapping at that instant could land in the new mapping, if the program has registered that with a userfaultfd of its own.
+
+**Tests.** `RefusedMremap.*` and `RefusedMmap.*`. Linux 6.12 was read, not run. In `tests/programs/behaviour/test_refused_layouts.py`, `test_a_move_that_runs_out_of_mappings_keeps_its_destination` failed before the second fix,
+and `test_no_order_for_far_pages_touches_what_has_replaced_them` guards its first and third steps.

@@ -223,7 +223,7 @@ def test_an_early_mapping_grows_beside_a_child_unless_it_is_held(cluster, tmp_pa
 
 
 def test_through_kills_of_both_daemons(cluster):
-    steps = f"""end(child)
+    steps = """end(child)
 print(flush=True)
 while not select.select([sys.stdin], [], [], 0)[0]:
     child = fork_stopped()
