@@ -1,5 +1,6 @@
 #include "host/daemon/arena/sharers.h"
 
+#include <sys/mman.h>
 #include <sys/uio.h>
 
 #include <algorithm>
