@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/fd.h"
 #include "bench/workloads/checked_pages.h"
 #include "bench/workloads/zipf.h"
 
