@@ -15,10 +15,10 @@ def current():
 
 
 def test_released_layouts_have_only_grown(current):
-    release = layouts.release_of()
+    latest = layouts.RECORDS / f"{layouts.release_of()}.json"
+    assert latest.exists(), "run tests/system/layouts.py"
     if "## Unreleased" not in (ROOT / "CHANGELOG.md").read_text():
-        record = layouts.RECORDS / f"{release}.json"
-        assert record.exists() and json.loads(record.read_text()) == current, "run tests/system/layouts.py"
+        assert json.loads(latest.read_text()) == current, "run tests/system/layouts.py"
     for record in layouts.RECORDS.glob("*.json"):
         assert list(layouts.breaks(json.loads(record.read_text()), current)) == [], record.stem
 

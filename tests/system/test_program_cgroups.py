@@ -50,10 +50,12 @@ def resident_mib(cluster):
     return sum(partition["resident_bytes"] for partition in cluster.partitions()) / MiB
 
 
-def test_it_uses_most_of_a_stated_limit_and_yields_to_its_local_memory(cluster, cgroup):
-    program = start(cluster, cgroup, limit="100M")
+@pytest.mark.parametrize("limit, least_mib", [("100M", 50), (None, 25)])
+def test_it_uses_its_cgroup_and_yields_to_its_local_memory(cluster, cgroup, limit, least_mib):
+    """Unless it states a limit, it leaves half of its room for tools."""
+    program = start(cluster, cgroup, limit=limit)
     sweep(program)
-    wait_until(lambda: sweep(program) or resident_mib(cluster) > 50)
+    wait_until(lambda: sweep(program) or resident_mib(cluster) > least_mib)
     sweep(program, local_mib=50)
     assert resident_mib(cluster) < 50
 

@@ -35,6 +35,12 @@ def test_an_even_fleet_is_left_alone(make_cluster):
     Holder(cluster, mib=112)
     cluster.wait_for(lambda status: max(loads(status)) - min(loads(status)) <= 16 << 20, timeout=120)
     time.sleep(2)  # The balancer may begin another round.
-    before = loads(cluster.wait_for(lambda status: sum(loads(status)) == 2 * status["hosts"][0]["committed_bytes"]))
+    most = loads(cluster.status())
+
+    def have_moves_ended(status):
+        assert all(load <= limit for load, limit in zip(loads(status), most)), "another move began"
+        return sum(loads(status)) == 2 * status["hosts"][0]["committed_bytes"]
+
+    before = loads(cluster.wait_for(have_moves_ended))
     time.sleep(3)
     assert loads(cluster.status()) == before

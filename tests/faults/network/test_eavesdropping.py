@@ -18,7 +18,7 @@ def test_no_name_can_be_read_on_the_network(make_rig):
         def listen():
             while not done.is_set():
                 packet = tap.recv(65536)
-                seen.update(name for name in [*names, b"\x4c\xfe"] if name in packet[:2048])
+                seen.update(name for name in [*names, b"\x4c\xfe"] if name in packet)
 
         listener = threading.Thread(target=listen)
         listener.start()
