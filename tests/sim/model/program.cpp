@@ -44,7 +44,7 @@ bool Program::idle() const {
 std::string Program::what_it_waits_for() const {
   std::string text = call_ ? fmt::format(" call {}", static_cast<int>(call_->kind)) : "";
   for (const Thread& thread : threads_) {
-    if (!thread.asleep) continue;
+    if (!thread.waits_for_a_page()) continue;
     text += fmt::format(" {} of page {}", thread.plan.back().write ? "a write" : "a read",
                         thread.plan.back().page);
   }
@@ -57,7 +57,8 @@ void Program::fail_writes(Page page) {
           process_.name);
   for (Thread& thread : threads_) {
     thread.operations = 0;
-    const bool waits = thread.asleep && !(thread.plan.back().write && thread.plan.back().page == page);
+    const bool waits =
+        thread.waits_for_a_page() && !(thread.plan.back().write && thread.plan.back().page == page);
     thread.plan.erase(thread.plan.begin(), thread.plan.end() - (waits ? 1 : 0));
     if (!waits) thread.waiting_since = kNever;
   }

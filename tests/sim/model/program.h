@@ -59,6 +59,8 @@ class Program {
   };
   struct Thread {
     explicit Thread(Program& program);
+    // One whose write has failed has no plan left, but sleeps until its next step.
+    [[nodiscard]] bool waits_for_a_page() const { return asleep && !plan.empty(); }
 
     Actor actor;
     uint32_t operations = 0;

@@ -252,7 +252,8 @@ void Program::await_copies() {
 void Program::end_fork(std::function<void(Refusal)> done) {
   forking_ = process_.channel().holds.forking = false;
   if (std::exchange(fork_was_resumed_, false)) {
-    for (Thread& thread : threads_) thread.held_by_fork |= thread.asleep && thread.plan.back().write;
+    for (Thread& thread : threads_)
+      thread.held_by_fork |= thread.waits_for_a_page() && thread.plan.back().write;
   }
   wake_held_threads();
   ask(Kind::fork_end, {}, std::move(done));
