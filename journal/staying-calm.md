@@ -62,9 +62,12 @@ Ten modelled hosts took a third of what six donors could serve, and those had a 
 | Overdue reads have a share of their own | At rest as before, and that p99 was 2-9 ms |
 
 At first a read's gaps grew without end. The simulator found one that still waited half a minute after a long cut had been mended. It is now overdue after 40 ms at most.
+Behind a policer of marked packets only a read's second repeat passed, and an access waited 1.15 s. Beginning the repeats that no limit stops after 125 ms, in place of 500, kept up the modelled overload. So a repeat that has had to wait now has no mark.
 
 ## What is left
 
 - With 1% of a core for each node, and copies on all donors, the modelled fleet was not at rest 90 s after an overload, at about eight times its usual traffic. That was before the limit on what witnesses pay for.
   Judging a slow donor takes some 800 messages from every host. One estimate of delay for each donor, from real work, would make most trials needless.
 - A host with copies on every donor sends about as much at rest as before.
+- Behind a policer, on a busy machine, the longest reads still wait about 540 ms, for the repeat that no limit stops. Five times as many unearned repeats for each donor did not shorten that, and failed the model's test.
+  Knowing that a donor has answered a later read would tell loss from lateness.

@@ -172,6 +172,8 @@ const Copy* Loader::choose_copy(Load& load, const Copies& order, Instant now) {
   const Instant last_asked = std::max(load.wanted_at, load.repeated_at);
   const Copy* copy = copy_to_ask_again(order, load.donor, load.wanted_at, last_asked, context_.fleet, now);
   if (copy != nullptr) load.repeated_at = now;
+  // Repeats are scarce, so the next begins the round that has no mark.
+  if (copy == nullptr) load.attempts = std::max(load.attempts, static_cast<uint8_t>(order.size()));
   return copy;
 }
 
