@@ -71,6 +71,10 @@ def test_what_a_host_said_before_lets_no_stranger_pass_for_its_next_boot(own_net
         state.seek(1040)
         return state
 
+    def once_the_stranger_was_heard_last():
+        first, stranger = sorted(rig.report_of("donor0")["hosts"], key=lambda host: host["name"])
+        return stranger["seconds_since_heard"] < first["seconds_since_heard"] and first
+
     def passes_with(home):
         with home_in_state("host1") as state:
             state.write(home)
@@ -78,9 +82,7 @@ def test_what_a_host_said_before_lets_no_stranger_pass_for_its_next_boot(own_net
         rig.restart("donor0", empty=True)
         rig.await_health()
         rig.pause("host0")
-        rig.await_heartbeat("host1", "donor0")
-        rig.await_heartbeat("host1", "donor0")
-        [seen] = [host for host in rig.report_of("donor0")["hosts"] if host["name"] == "host0"]
+        seen = wait_until(once_the_stranger_was_heard_last)
         rig.resume("host0")
         return seen["ended"]
 
