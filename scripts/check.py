@@ -64,7 +64,7 @@ def main() -> bool:
                                f"--parallel={CORES}", "--label-regex", "unit"))
     verdicts.append(lint.wait() == 0)
 
-    pytest = [sys.executable, "-m", "pytest", "--quiet", "--ignore=tests/guest", f"--numprocesses={CORES * 3 // 4}"]
+    pytest = [sys.executable, "-m", "pytest", "--quiet", "--ignore=tests/guest", f"--numprocesses={max(2, CORES // 2)}"]
     if own := [path for path in changed if Path(path).match("test_*.py") and not path.startswith("tests/guest")]:
         verdicts.append(passes(*pytest, *own))
     if near := {tests for folder, all_tests in NEAREST_TESTS.items() for tests in all_tests
