@@ -46,15 +46,14 @@ struct PhysicalPage {
   bool is_shared = false;  // Another process maps it too.
 };
 
-// Work towards a process's having some pages to itself. Each field is final once the stage has moved on.
+// Work towards a process's having some pages to itself.
 struct Unsharing {
-  // The partition answers `asking`.
-  enum class Stage : uint8_t { searching, asking, allowed, refused, done };
-
-  std::atomic<Stage> stage = Stage::searching;
-  std::vector<Page> inherited;  // An older process maps these, so nothing holds them for this one.
-  uint64_t copies = 0;          // That younger ones need.
-  bool has_succeeded = false;   // No other page is shared any more.
+  // Of pages, for younger processes. The partition allows them as their memory cgroup has room.
+  std::atomic<uint64_t> copies_wanted = 0;
+  std::atomic<uint64_t> copies_allowed = 0;
+  std::atomic<bool> is_done = false;  // The rest is read only then.
+  std::vector<Page> inherited;        // An older process maps these, so nothing holds them for this one.
+  bool has_succeeded = false;         // No other page is shared any more.
 };
 
 // Calls on the address space. Each may block for tens of milliseconds while the process forks or changes

@@ -5,6 +5,7 @@ import sys
 
 import pytest
 
+from cgroups import MemoryCgroup, made_or_skipped
 from local_cluster import execute
 from test_loaded_code import compile_c
 
@@ -175,6 +176,11 @@ assert ctypes.string_at(start, size) == bytes([7]) * size
 print(frame_of(start) == frame if frame else start == destination, flush=True)
 os._exit(0)
 """
+# As vfork and posix_spawn do, for a moment.
+SHARE_MEMORY = """
+_, stack = map_far(size)
+assert libc.clone(libc.sleep, ctypes.c_void_p(stack + size), 0x100, 3) > 0
+"""
 
 
 @pytest.mark.parametrize("held, steps", [
@@ -184,12 +190,49 @@ os._exit(0)
     pytest.param(True, "end(child)", id="held after it"),
     pytest.param(True, "", id="held beside it"),
     pytest.param(True, "press(); fork_stopped()", id="held and chosen beside two"),
+    pytest.param(True, SHARE_MEMORY, id="held beside it and one with the same memory"),
     pytest.param(False, "if os.fork(): os._exit(os.wait()[1])\nend(fork_stopped())", id="free in a child that forks"),
 ])
 def test_mremap_moves_free_pages_and_parts_none_from_its_holder(cluster, held, steps):
     argv = python(MOVER.format(held=held, steps=steps))
     assert execute(argv).stdout == "True\n"
     assert cluster.run(argv, limit="8M", attach="at-once").stdout == "True\n", "the page was left behind"
+
+
+GROWER = """
+size = {mib} << 20
+block, start = map_far(size, 7)
+libc.mmap(ctypes.c_void_p(start + size), 4096, 0, 0x100022, -1, 0)  # So that it cannot grow in place.
+ready, tell = os.pipe()
+until_end, keep = os.pipe()
+if os.fork() == 0:
+    os.close(keep)
+    os.write(tell, b".")
+    {child}
+    os.read(until_end, 1)
+    os._exit(block.find(bytes([0])) != -1)
+os.read(ready, 1)
+block.resize(4 * size)
+os.close(keep)
+print(block.find(bytes([0])) == size and os.wait()[1] == 0)
+"""
+FORKS_ON = "any(time.sleep(0.002 * turn) or os.fork() == 0 for turn in range(12))"
+ENDS_FIRST_THREAD = "import _thread; _thread.start_new_thread(lambda: os._exit(len(os.read(until_end, 1))), ()); " \
+    "libc.syscall(60, 0)"
+
+
+@pytest.mark.parametrize("child", [FORKS_ON, ENDS_FIRST_THREAD], ids=["forks", "ends its first thread"])
+def test_a_mapping_grows_while_a_child(make_cluster, child):
+    cluster = make_cluster(cache="256M", donor_size="2G")
+    assert cluster.run(python(GROWER.format(mib=8, child=child)), attach="at-once").stdout == "True\n"
+
+
+def test_a_mapping_grows_beside_a_child_in_a_cgroup_that_cannot_hold_it_twice(make_cluster):
+    cluster = make_cluster(cache="256M", donor_size="2G")
+    with made_or_skipped(MemoryCgroup, 80) as cgroup:
+        argv = cluster.prefix(attach="at-once") + python(GROWER.format(mib=32, child=""))
+        assert execute(argv, preexec_fn=cgroup.enter).stdout == "True\n"
+        assert cgroup.kills() == 0
 
 
 # The mapping is made while the process is small. Half of it has only been read.

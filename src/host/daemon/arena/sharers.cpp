@@ -1,6 +1,8 @@
 #include "host/daemon/arena/sharers.h"
 
+#include <linux/kcmp.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -10,6 +12,7 @@
 #include "base/mapping.h"
 #include "base/proc_files.h"
 #include "base/process.h"
+#include "base/time.h"
 #include "host/daemon/arena/page_map.h"
 
 namespace farfence::host {
@@ -21,6 +24,7 @@ struct Birth {
     constexpr int kBeforeTick = 19;
     constexpr int kBeforeStack = 5;
     const std::string stat = text_in(fmt::format("/proc/{}/stat", pid));
+    has_ended = stat.find(") Z ") != std::string::npos;
     std::istringstream fields(stat.substr(stat.rfind(')') + 1));
     const auto after = [&](int others) {
       std::string skipped;
@@ -41,9 +45,21 @@ struct Birth {
   }
 
   int pid;
+  bool has_ended = false;  // Its first thread has.
   uint64_t tick = 0;
   uint64_t stack = 0;  // Where it starts. A fork keeps that, and exec draws another.
 };
+
+// The process's memory can be reached only through a thread that is left.
+Birth living_thread_of(const Birth& process) {
+  if (!process.has_ended) return process;
+  std::error_code ignored;
+  for (const auto& task :
+       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", process.pid), ignored)) {
+    if (const Birth thread(std::stoi(task.path().filename())); thread.stack != 0) return thread;
+  }
+  return process;
+}
 
 // The kernel maps this one wherever local memory has only been read.
 uint64_t number_of_zero_page() {
@@ -54,29 +70,40 @@ uint64_t number_of_zero_page() {
 
 class Sharers {
  public:
-  Sharers(int pid, int tid, uint64_t origin, std::vector<Page> pages)
-      : pid_(pid), tid_(tid), origin_(origin), pages_(std::move(pages)) {}
+  Sharers(std::shared_ptr<Unsharing> unsharing, int pid, int tid, uint64_t origin, std::vector<Page> pages)
+      : unsharing_(std::move(unsharing)), pid_(pid), tid_(tid), origin_(origin), pages_(std::move(pages)) {}
 
-  void work(const std::shared_ptr<Unsharing>& unsharing) {
-    constexpr Duration kNap = 200us;
-    constexpr int kLooks = 100;
-    constexpr Duration kBetweenLooks = 10ms;
-    keep_shared();
-    const std::vector<int> younger = sort_relatives(unsharing->inherited);
-    for (const int child : younger) unsharing->copies += shared_with(child).size();
-    if (unsharing->copies != 0) unsharing->stage = Unsharing::Stage::asking;
-    while (unsharing->stage == Unsharing::Stage::asking && unsharing.use_count() > 1)
-      std::this_thread::sleep_for(kNap);
-    if (unsharing->stage == Unsharing::Stage::allowed) {
-      for (const int child : younger) give_copies_to(child);
+  // One search is not enough. A child may fork meanwhile, and one that is ending is out of sight a while
+  // before it lets go.
+  void work() {
+    constexpr int kMostSearches = 200;
+    constexpr Duration kBetweenSearches = 10ms;
+    try {
+      for (int search = 0; search < kMostSearches && !keep_shared().empty() && has_hope(); ++search) {
+        const std::vector<int> younger = sort_relatives();
+        for (size_t first = 0; first < pages_.size() && has_hope(); first += kPagesInAStep) {
+          const auto step = std::span(pages_).subspan(first, std::min(kPagesInAStep, pages_.size() - first));
+          for (const int child : younger) give_copies_to(child, step);
+        }
+        if (!keep_shared().empty()) std::this_thread::sleep_for(kBetweenSearches);
+      }
+      unsharing_->has_succeeded = pages_.empty();
+    } catch (const std::exception&) {
+      unsharing_->has_succeeded = false;
     }
-    // A child that is ending is out of sight a while before it lets go.
-    for (int look = 0; look < kLooks && !keep_shared().empty(); ++look)
-      std::this_thread::sleep_for(kBetweenLooks);
-    unsharing->has_succeeded = pages_.empty();
+    unsharing_->is_done = true;
   }
 
  private:
+  // Those that are done can leave the cache, which makes room for the next.
+  static constexpr size_t kPagesInAStep = 256;
+  static constexpr Duration kPatience = 2s;
+
+  // Whether the caller still waits, and a copy has lately been made.
+  [[nodiscard]] bool has_hope() const {
+    return unsharing_.use_count() > 1 && clock_now() - progressed_at_ < kPatience;
+  }
+
   const std::vector<Page>& keep_shared() {
     static const uint64_t kZeroPage = number_of_zero_page();
     const std::vector<PhysicalPage> memory = memory_in(tid_, origin_, pages_);
@@ -97,23 +124,25 @@ class Sharers {
     }
     return shared;
   }
-  [[nodiscard]] std::vector<Page> shared_with(int pid) const { return shared_with(pid, pages_); }
 
   // Returns the younger ones, and moves the pages that older ones map to `inherited`.
-  std::vector<int> sort_relatives(std::vector<Page>& inherited) {
+  std::vector<int> sort_relatives() {
+    std::vector<Page>& inherited = unsharing_->inherited;
     std::vector<int> younger;
-    if (pages_.empty()) return younger;
     const Birth own(pid_);
     const uint64_t stack = Birth(tid_).stack;  // Its first thread may have ended.
     if (own.tick == 0) return younger;
     for (const int pid : all_process_ids()) {
       const Birth other(pid);
-      if (pid == pid_ || other.tick == 0 || other.stack != stack) continue;
+      const Birth thread = living_thread_of(other);
+      if (pid == pid_ || other.tick == 0 || thread.stack != stack) continue;
+      // As after vfork. A copy for it would be one for this process.
+      if (syscall(SYS_kcmp, tid_, thread.pid, KCMP_VM, 0, 0) == 0) continue;
       if (other.is_after(own)) {
-        younger.push_back(pid);
+        younger.push_back(thread.pid);
         continue;
       }
-      const std::vector<Page> older = shared_with(pid);
+      const std::vector<Page> older = shared_with(thread.pid, pages_);
       std::erase_if(pages_, [&](Page page) { return std::ranges::binary_search(older, page); });
       inherited.insert(inherited.end(), older.begin(), older.end());
     }
@@ -121,15 +150,24 @@ class Sharers {
   }
 
   // Each page is looked at just before, since the child may by now have another there, or none.
-  void give_copies_to(int child) const {
-    for (const Page page : shared_with(child)) {
+  void give_copies_to(int child, std::span<const Page> pages) {
+    constexpr Duration kNap = 200us;
+    const std::vector<Page> shared = shared_with(child, pages);
+    uint64_t turn = unsharing_->copies_wanted.fetch_add(shared.size());
+    for (const Page page : shared) {
+      for (++turn; unsharing_->copies_allowed < turn; std::this_thread::sleep_for(kNap)) {
+        if (!has_hope()) return;
+      }
       char byte = 0;
       const iovec here{&byte, 1};
       const iovec there{reinterpret_cast<void*>(origin_ + (uint64_t{page} * kPageBytes)), 1};
-      if (!shared_with(child, {&page, 1}).empty()) process_vm_readv(child, &here, 1, &there, 1, 0);
+      if (shared_with(child, {&page, 1}).empty() || process_vm_readv(child, &here, 1, &there, 1, 0) == 1)
+        progressed_at_ = clock_now();
     }
   }
 
+  std::shared_ptr<Unsharing> unsharing_;
+  Instant progressed_at_ = clock_now();
   int pid_;
   int tid_;
   uint64_t origin_;
@@ -142,16 +180,9 @@ class Sharers {
 std::shared_ptr<Unsharing> begin_unsharing(int pid, int tid, uint64_t origin, std::vector<Page> pages) {
   auto unsharing = std::make_shared<Unsharing>();
   try {
-    std::thread([unsharing, sharers = Sharers(pid, tid, origin, std::move(pages))]() mutable {
-      try {
-        sharers.work(unsharing);
-      } catch (const std::exception&) {
-        unsharing->has_succeeded = false;
-      }
-      unsharing->stage = Unsharing::Stage::done;
-    }).detach();
+    std::thread(&Sharers::work, Sharers(unsharing, pid, tid, origin, std::move(pages))).detach();
   } catch (const std::system_error&) {
-    unsharing->stage = Unsharing::Stage::done;
+    unsharing->is_done = true;
   }
   return unsharing;
 }

@@ -333,7 +333,6 @@ Calls::Verdict Calls::flush(Call& call) {
 }
 
 Calls::Verdict Calls::unshare(Call& call) {
-  using Stage = Unsharing::Stage;
   Examiner& examiner = eviction_.examiner();
   const bool is_far = call.kind == Kind::unshare;
   if (!std::exchange(call.begun, true)) {
@@ -347,12 +346,12 @@ Calls::Verdict Calls::unshare(Call& call) {
   }
   if (!call.unsharing) return Refusal::none;
   Unsharing& unsharing = *call.unsharing;
-  if (unsharing.stage == Stage::asking) {
-    uint64_t granted = 0;
-    while (granted < unsharing.copies && context_.frames.ask_to_copy() != Copying::must_wait) ++granted;
-    unsharing.stage = granted == unsharing.copies ? Stage::allowed : Stage::refused;
+  while (unsharing.copies_allowed < unsharing.copies_wanted &&
+         context_.frames.ask_to_copy() != Copying::must_wait) {
+    ++unsharing.copies_allowed;
+    backoff_.reset();
   }
-  if (unsharing.stage != Stage::done) return std::nullopt;
+  if (!unsharing.is_done) return std::nullopt;
   if (is_far) std::ranges::for_each(unsharing.inherited, [&](Page page) { examiner.excuse(page); });
   call.value = unsharing.has_succeeded ? 0 : 1;
   return Refusal::none;
