@@ -18,8 +18,21 @@ the daemon reads a byte there with `process_vm_readv`, and the kernel copies a s
 **What we got wrong.** We told age by a pidfd's inode. On Linux 7.3 those come from a batch for each CPU, so a child could pass for the older, and the page was lost again. Age now goes by the start time, and then by the process id.
 
 **Cost.** One copy for each child, of each changed page in the cache that moves, where the parent used to make one. The copies are drawn from the memory cgroup's account. Such a move also starts a thread in the daemon, which reads every process's `stat` if any page is shared.
-The move fails with `EBUSY` after a second if the cgroup has no room, or a sharer cannot be found or read, as when its first thread has ended or it has made the page inaccessible. `realloc` then copies.
+The move fails with `EBUSY` after two seconds without a copy. `realloc` then copies.
+
+**A second model** ran small programs under this and 0.6.1, and checked every byte. Moves worked in a child, and beside 1 or 20 children that were idle, stopped, writing, moving, ending, in `exec`, under another user, not dumpable or in a pid namespace.
+They worked through kills of the host daemon, with `--commit touch` and three copies, and with either library beside the other's daemon. These did not:
+
+| Case | 0.6.1 | The first fix | Now |
+|---|---|---|---|
+| A memory cgroup, even of 128 MiB for 32 MiB and one child | Moved | `EBUSY` in 5 set-ups of 5, since it asked for all the room at once | Copies go 256 pages at a time, and wait for room |
+| A child forks during the call | Moved | `EBUSY` in 4 of 4 | The search is repeated |
+| A child's first thread has ended | Moved | `EBUSY` | Another of its threads is used |
+| A held page, a child, and another with the same address space, as after `vfork` | Not run | The page was lost: the read there copied the parent's own | `kcmp` tells such a child, and it is passed over |
+| Four stopped children share 32 MiB in a cgroup of 128 | Moved | Not run | `EBUSY`: their copies can neither fit nor leave |
+| A child has moved an early mapping, or cannot read it | Moved | `EBUSY` | `EBUSY` |
 
 **What is left,** by reading. Between the daemon's look at a child's page and its read, that child could write to the page, begin a direct read there, and fork. And with swap, local memory that a child has swapped out passes for unshared.
+Where the daemon may not call `kcmp`, a child with the same address space passes for any other.
 
-**Tests.** `test_mremap_moves_free_pages_and_parts_none_from_its_holder` and `test_an_early_mapping_grows_beside_a_child_unless_it_is_held`, in `tests/programs/behaviour/test_held_pages_after_fork.py`.
+**Tests.** `test_mremap_moves_free_pages_and_parts_none_from_its_holder`, `test_a_mapping_grows_*` and `test_an_early_mapping_grows_beside_a_child_unless_it_is_held`, in `tests/programs/behaviour/test_held_pages_after_fork.py`.

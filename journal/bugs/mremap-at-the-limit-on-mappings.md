@@ -45,6 +45,9 @@ So local memory now replaces far memory in that one call, and the far pages are 
 The kernel's other refusals used to be met by a first move, which could not be undone. Now the source is grown in place for a moment, and the limits are tried with a private mapping. So `RLIMIT_DATA` can refuse the growth of a shared one.
 Each step of an order pays one look at the foreign bits.
 
+A further model moved local mappings over far memory at random: growing, shrinking, with `MREMAP_DONTUNMAP`, and with either end locked. Other threads faulted there, pressed pages out and forked.
+It checked every byte after each move, also with `--commit touch` and three copies, through 24 kills of the host daemon, and with either library beside the other release's daemon. It found nothing in some hundreds of moves.
+
 **What is left,** by reading.
 
 - A move of several mappings that the kernel gives up halfway loses its destination, as in Linux. With `MREMAP_DONTUNMAP` any failure of such a move counts as that.
