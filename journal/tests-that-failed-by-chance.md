@@ -96,3 +96,20 @@ Most sleeps are the length of a fault or a workload, outlast one of the product'
 If one of these was too short, its test mostly passed without testing anything. So the change makes them surer more than it makes them steadier.
 
 Four sleeps give the cache's controller time to settle, or a job time to fall idle. They stay, since the controller has no such state to report.
+
+## A second reading of the tests that changed after 0.6.1
+
+A model that wrote none of the changes read them, but for those about names, the state's folder and the keeper. The simulator has the same 1,698 seeds. The tests that are gone served only 0.6.0, or have moved.
+
+| Test | Verdict |
+|---|---|
+| An even fleet is left alone | Was weaker: moves could go on for 30 s. Now they may end, but none may begin |
+| Names on the network | Was weaker: it read 2 KiB of each packet. Now it reads all |
+| The record of layouts | Was weaker: under "Unreleased" a release needed none. Now it does. 0.6.1's source gives the new checksum, and a shifted member of the attachment or the handshake is still caught |
+| A program uses most of its cgroup | Had lost its case with no limit. That is back, with half the old floor, since the default has changed |
+| Three tests of a full cgroup | Unchanged, but room for tools had emptied it: a job held 130 MiB of 256, and not 207. Each has a case with a limit now, and two of those [fail at times](bugs/squeezed-service-loses-its-cgroup.md) |
+| A parent that only waits | Another measure, which we accept. The old one now fails 2 of 12 times, at 14 or 15 MiB, for pages that the workers keep in memory anyway. The new one must hold for 4 s |
+| A late write to a page in a pipe | Stricter. 0.6.1 fails every case, and the old case passes now |
+| A simulated child that awaits its copies | It is promised nothing just while a real one is inside `fork`, and is then checked |
+| Set-ups that wait for a state | As strict. In the two that we timed, of write-backs and discards, the state was often still to come when the wait began |
+| The drain's log line, `resident_bytes`, stamps, keys, a host's pull of its own pages, the floor | As strict |

@@ -118,9 +118,10 @@ def test_a_reservation_that_does_not_fit_beside_the_first_local_memory(make_cgro
     assert_no_kill(cgroup, service, "fill 7; fill 120; thread; repeat; write-any", seconds=5, refusal=REFUSED)
 
 
-def test_a_new_reservation_beside_a_job_that_fills_the_cgroup(make_cgroup, make_rig):
+@pytest.mark.parametrize("limit", [None, "256M"], ids=["but for a tool", "wholly"])
+def test_a_new_reservation_beside_a_job_that_fills_the_cgroup(make_cgroup, make_rig, limit):
     rig, cgroup = make_rig(cache="512M"), make_cgroup(256)
-    Actor(rig, "job", "fill 280", "write", "thread; repeat; write", cgroup=cgroup)
+    Actor(rig, "job", "fill 280", "write", "thread; repeat; write", cgroup=cgroup, limit=limit)
     service = Actor(rig, "service", cgroup=cgroup, reserve="100M")
     assert_no_kill(cgroup, service, "fill 100", seconds=1, refusal=REFUSED)
 

@@ -36,11 +36,13 @@ def test_scans_take_nothing_from_a_service_that_starts_a_child(rig, history):
     assert_keeps(graph.mib, 32)
 
 
-def test_scans_take_nothing_from_a_service_in_their_cgroup(make_cgroup, make_rig):
+@pytest.mark.parametrize("terms", [{}, pytest.param({"limit": "128M"}, marks=pytest.mark.known_bug(
+    "squeezed-service-loses-its-cgroup", shows="it kept only", depends_on_timing=True))], ids=["by default", "limited"])
+def test_scans_take_nothing_from_a_service_in_their_cgroup(make_cgroup, make_rig, terms):
     cgroup, rig = make_cgroup(128), make_rig(cache="256M")
     graph = service(rig, 40, cgroup=cgroup)
     assert_comes_to(graph.mib, 39)
-    start_scans(rig, 3, cgroup=cgroup)
+    start_scans(rig, 3, cgroup=cgroup, **terms)
     assert_keeps(graph.mib, 36, seconds=4)
 
 

@@ -126,11 +126,13 @@ def test_headroom_that_is_not_in_use_costs_a_neighbour_nothing(make_cgroup, make
     assert_keeps(service.mib, 160, seconds=8)
 
 
-def test_a_service_keeps_its_pages_from_a_job_that_would_gain_little(make_cgroup, make_rig):
+@pytest.mark.parametrize("limit", [None, pytest.param("160M", marks=pytest.mark.known_bug(
+    "squeezed-service-loses-its-cgroup", shows="it kept only", depends_on_timing=True))], ids=["by default", "limited"])
+def test_a_service_keeps_its_pages_from_a_job_that_would_gain_little(make_cgroup, make_rig, limit):
     rig, cgroup = make_rig(cache="512M"), make_cgroup(160)
     service = Service(rig, "service", "fill 100", "read", SERVE, cgroup=cgroup)
     assert_comes_to(service.mib, 99)
-    Actor(rig, "job", "fill 300", "thread; repeat; read-any", cgroup=cgroup)
+    Actor(rig, "job", "fill 300", "thread; repeat; read-any", cgroup=cgroup, limit=limit)
     assert_keeps(service.mib, 90, seconds=8)
 
 
