@@ -244,6 +244,7 @@ EARLY_MOVER = """
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/uio.h>
+#include <sys/wait.h>
 #include <unistd.h>
 enum { BYTES = 1 << 20 };
 int main(int argc, char** argv) {
@@ -251,8 +252,13 @@ int main(int argc, char** argv) {
   int ends[2], child;
   memset(early, 7, BYTES / 2);
   if (pipe(ends) || memchr(early + BYTES / 2, 7, BYTES / 2)) return 2;
-  if (argc > 1 && vmsplice(ends[1], &(struct iovec){early, 1}, 1, 0) != 1) return 2;
-  if ((child = fork()) == 0) pause();
+  if (argc > 1 && !strcmp(argv[1], "held") && vmsplice(ends[1], &(struct iovec){early, 1}, 1, 0) != 1) return 2;
+  if ((child = fork()) == 0) {
+    if (argc > 1 && !strcmp(argv[1], "hidden")) mprotect(early, BYTES, PROT_NONE);
+    if (write(ends[1], "", 1) == 1) pause();
+    return 2;
+  }
+  if (argc > 1 && !strcmp(argv[1], "hidden") && read(ends[0], &(char){0}, 1) != 1) return 2;
   char* grown = mremap(early, BYTES, 64 * BYTES, MREMAP_MAYMOVE);
   puts(grown == MAP_FAILED ? "refused" : *grown == 7 ? "copied" : "wrong");
   return kill(child, SIGKILL);
@@ -279,3 +285,11 @@ while not select.select([sys.stdin], [], [], 0)[0]:
         cluster.restart(node)
     print(file=holder.stdin, flush=True)
     assert holder.stdout.readline() == "True\n"
+
+
+@pytest.mark.known_bug("mremap-beside-a-child-is-refused", shows="refused")
+def test_it_grows_too_if_the_child_cannot_read_it(cluster, tmp_path):
+    argv = [compile_c(tmp_path / "program", EARLY_MOVER), "hidden"]
+    assert execute(argv).stdout == "copied\n"
+    answer = cluster.run(argv, attach=None).stdout
+    assert answer == "copied\n", answer
