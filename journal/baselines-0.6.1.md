@@ -27,6 +27,17 @@ Seeds were fresh, and no answer was wrong. Cells list the repeats in order. A â€
 Beside scans the two overlap, at 5.1-6.0 times the native query p99. The later code was worse in all three pairs in two places: the services alone, by 5-24% in the access p99, and the worst second's access p99 on the busy machine,
 by 10-22%. Neither was traced, and 0.6.1 always went first. The scans wrote back 0.10-0.11 GiB/s. No phase had a whole core stolen.
 
+A fourth guest then alternated c257cb24 with 0.6.1 five times, the later code first, with `--only alone,killed`. No read was wrong. The hypervisor stole from the later code's first repeat.
+
+| Measure, least to most | 0.6.1 | c257cb24 | 0.6.1, busy | c257cb24, busy |
+|---|--:|--:|--:|--:|
+| Alone: access p99 | 52-59 | 50-55 | 68-71 | 67-86 |
+| Alone: query p99 | 565-688 | 541-606 | 3,277-4,031 | 3,965-5,833 |
+| Killed: query p99 | 909-967 | 852-942 | 5,964-6,947 | 6,357-7,864 |
+| Killed: worst second's access p99 | 85-91 | 79-89 | 101-110 | 107-118 |
+
+So on a quiet machine the first gap was not real. On a busy one the query p99 was worse in all five pairs, by 4-50% alone and 4-20% after the kill. The limit on [second reads](staying-calm.md) may be why, but that was not tested.
+
 In one repeat of `demo --duration 3s`, the query p99 was 15.5 Âµs natively, 145 alone and 246 beside fenced scans. With `--busy` it was 4.2, 4.3 and 1.6 ms.
 
 ## Services of linked objects

@@ -23,4 +23,19 @@ and that a missing include can go unseen. So the lint reads each source by itsel
 ccache cannot run clang-tidy, but it can be told that any program is the compiler. `scripts/tidy-in-place-of` runs clang-tidy and leaves an empty object if it finds nothing.
 That gives exact invalidation by the preprocessed source and its comments, with no cache of our own.
 
+We first ran 24 clusters at once, beside the other builds of glibc. With the longest first, the heaviest all began together, and the load passed 250 on a machine that had other work too.
+Two emulated guests then gave no answer for a minute, and a third test ran out of its five. So 14 run at once, with nothing beside them. That stage is now over half of the whole, and the aim of 18 minutes is missed.
+
 The tests that judge a wait cannot share cores with the rest, since that is what made them fail by chance. They run last, four at a time, each on eight cores.
+
+## Times
+
+One run on 32 cores, in a new checkout, with caches from a commit some twenty before. Little else was running.
+
+| Stage | Seconds |
+|---|--:|
+| `build`, `lint` | 42, 113 |
+| `unit`, `sanitize`, `threads`, `debian13`, `glibc`, `older_glibc` | 234, 386, 146, 211, 272, 147 |
+| `timed`, in a run of its own | 183 |
+
+On a fresh guest with 32 cores, `make product` took 71 s, against 101 for 0.6.1, each once. The aim of 15 processor minutes is missed, since each unit still parses the same headers.
