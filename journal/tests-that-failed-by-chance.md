@@ -113,3 +113,6 @@ A model that wrote none of the changes read them, but for those about names, the
 | A simulated child that awaits its copies | It is promised nothing just while a real one is inside `fork`, and is then checked |
 | Set-ups that wait for a state | As strict. In the two that we timed, of write-backs and discards, the state was often still to come when the wait began |
 | The drain's log line, `resident_bytes`, stamps, keys, a host's pull of its own pages, the floor | As strict |
+
+A later run of all the tests found two more that changes to the product had left to chance. One waited for a line of the donor's log that had been reworded, and passed only when the donor won its race and ended.
+The other, in a guest, needs a full cgroup, and room for tools had cut its job's cache from about 18 MiB to 6, where it asks for 8. It now states a limit, like the three above.

@@ -183,7 +183,7 @@ def test_a_program_beside_cached_files_that_cannot_be_reclaimed(make_rig):
     (protected.path / "memory.min").write_text("64M")
     script = "exec < /dev/vda; head -c 48M > /dev/null; echo ok; exec sleep inf"  # The cache lasts while it is open.
     await_ok(rig.spawn(["sh", "-c", script], preexec_fn=protected.enter), "the disk to be read")
-    job = Actor(rig, "job", "map 72", cgroup=own)
+    job = Actor(rig, "job", "map 72", cgroup=own, limit="96M")
     for _ in range(9):  # An emulated machine can take over a minute to send all those pages out.
         assert_no_kill(whole, job, "repeat 8; write-on 256; sleep 100000")
     assert job.mib() > 8, "it wrote the same pages each time"

@@ -70,7 +70,7 @@ def test_a_nameless_store_without_room_for_a_copy_loses_nothing(mount_tmpfs, mak
     rig.kill("donor1")
     if stopped:  # It may win every race for room.
         rig.daemon("donor0").send_signal(signal.SIGTERM)
-        wait_until(lambda: "ends once" in rig.logs()["donor0"] or rig.daemon("donor0").poll() is not None, PATIENCE)
+        wait_until(lambda: "goes on once" in rig.logs()["donor0"] or rig.daemon("donor0").poll() is not None, PATIENCE)
     grabber.kill()
     grabber.wait()
     (tmpfs / "other").unlink()
