@@ -136,11 +136,15 @@ bool nudged_page_has_come() {
   return answer != 0 && has_come(channel, answer);
 }
 
-void await_nudged_page(const stack_t& signal_stack) {
+void await_nudged_page(const ucontext_t& interrupted) {
   was_nudged = true;
   const Attachment* attachment = current_attachment();
-  if (attachment == nullptr) return;                     // It was pending at an exec.
-  if (!is_own(signal_stack)) give_up_slot(*attachment);  // An inline call has replaced it.
+  if (attachment == nullptr) return;  // It was pending at an exec.
+  if (!is_own(interrupted.uc_stack)) {
+    give_up_slot(*attachment);  // An inline call has replaced it.
+  } else if (const WorkWhileWaiting work = work_while_waiting; work != nullptr && !nudged_page_has_come()) {
+    work(interrupted);
+  }
   channel::Channel& channel = attachment->host.evictor.channel();
   Word& answer = channel.nudges.answers[own_slot].word;
   for (const SpinBudget spin(kSpinMicroseconds); spin.pause();) {

@@ -2,6 +2,8 @@
 // while that is ours: the program's may be small, shared with other threads, or given up.
 #pragma once
 
+#include <ucontext.h>
+
 #include <csignal>
 
 #include "client/attachment.h"
@@ -19,8 +21,13 @@ long exchange_signal_stack(const Attachment& attachment, const stack_t* wanted, 
 
 bool is_nudge(const siginfo_t& info);
 // What a nudged thread does, in the handler of SIGSYS and with every signal blocked.
-void await_nudged_page(const stack_t& signal_stack);
+void await_nudged_page(const ucontext_t& interrupted);
 // Whether that would return at once.
 bool nudged_page_has_come();
+
+// Something for a nudged thread to do before it spins, on a stack of ours. The registers are nearly always
+// those of the instruction that faulted. It should return soon after the page has come.
+using WorkWhileWaiting = void (*)(const ucontext_t& interrupted);
+inline constinit std::atomic<WorkWhileWaiting> work_while_waiting = nullptr;
 
 }  // namespace farfence::client

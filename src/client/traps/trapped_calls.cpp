@@ -138,7 +138,7 @@ void on_sigsys(int /*signal*/, siginfo_t* info, void* saved) {
     return run_with_room(context, [&] { serve(info->si_syscall, context, admit_only_discarded(context)); });
   if (!is_nudge(*info)) return deliver(*info, context);
   if (!nudged_page_has_come()) admit_only_discarded(context);  // That takes several system calls.
-  await_nudged_page(context.uc_stack);
+  await_nudged_page(context);
 }
 
 SignalAction own_action() {
