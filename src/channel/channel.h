@@ -184,6 +184,9 @@ struct Holds {
 
 inline constexpr uint32_t kHintSlots = 1024;
 inline constexpr uint32_t kHintForWrite = 1U << 31;
+// With the feature kLooks. A look has found the page; and it had guessed a branch by then.
+inline constexpr uint32_t kHintFromLook = 1U << 30;
+inline constexpr uint32_t kHintGuessed = 1U << 29;
 
 // A writer claims slots with fetch_add on `claimed`, and stores (page + 1), with kHintForWrite if it will
 // write. The daemon zeroes what it reads. While `polling` is zero it sleeps, and a fault is what wakes it.
@@ -191,6 +194,17 @@ struct Hints {
   alignas(64) std::atomic<uint32_t> claimed;
   alignas(64) std::atomic<uint32_t> polling;
   alignas(64) std::array<std::atomic<uint32_t>, kHintSlots> slots;
+};
+
+// ---- Looks: a nudged thread interprets its instructions onward, and hints the absent pages that they need.
+
+struct Looks {
+  std::atomic<bool> wanted;  // By the daemon.
+  // By the process, for people.
+  alignas(64) std::atomic<uint64_t> made;
+  std::atomic<uint64_t> skipped;  // At places where they have not paid.
+  std::atomic<uint64_t> pages_found;
+  std::atomic<uint64_t> pages_guessed;  // Of those.
 };
 
 // ---- Previews: a thread that hints a page in order to copy from it is given the bytes before it is mapped.
@@ -345,6 +359,7 @@ struct Channel {
   alignas(kPartBytes) Pause pause;
   alignas(kPartBytes) Removals removals;
   alignas(kPartBytes) Hints hints;
+  Looks looks;
   alignas(kPartBytes) Previews previews;
   alignas(kPartBytes) Nudges nudges;
   alignas(kPartBytes) KillNotice kill_notice;
