@@ -120,6 +120,26 @@ TEST(PageSealer, ACompressedPageOpensWholeAtEveryLength) {
   }
 }
 
+TEST(PageSealer, ASealCanBeWorkedOutAgainAndShowsAnyChange) {
+  const PageSealer sealer(Key{1});
+  for (const bool compressed : {false, true}) {
+    for (const size_t noise : {size_t{2000}, kPageBytes}) {
+      PageBytes plain = page_with_noise(noise);
+      wire::SealedPage sealed{};
+      std::invoke(compressed ? &PageSealer::seal_compressed : &PageSealer::seal, sealer, 7, 42, plain.data(),
+                  sealed);
+      EXPECT_EQ(sealer.seal_of(7, 42, plain.data(), compressed), sealed.seal);
+      EXPECT_NE(sealer.seal_of(7, 43, plain.data(), compressed), sealed.seal);
+      EXPECT_NE(sealer.seal_of(8, 42, plain.data(), compressed), sealed.seal);
+      for (std::byte& byte : plain) {
+        byte ^= std::byte{1};
+        ASSERT_NE(sealer.seal_of(7, 42, plain.data(), compressed), sealed.seal);
+        byte ^= std::byte{1};
+      }
+    }
+  }
+}
+
 TEST(PageSealer, ACompressedPageOpensOnlyUnchanged) {
   const PageSealer sealer(Key{1});
   wire::SealedPage sealed{};

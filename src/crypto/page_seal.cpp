@@ -18,6 +18,17 @@ std::array<std::byte, kPageBytes> steady_copy_of(const std::byte* page) {
   return copy;
 }
 
+using Packed = std::array<char, kPageBytes * 15 / 16>;  // The longest that pays.
+
+// The page itself, if it does not fit.
+Bytes compress(const std::array<std::byte, kPageBytes>& page, Packed& packed) {
+  size_t size = LZ4_compress_default(reinterpret_cast<const char*>(page.data()), packed.data(), kPageBytes,
+                                     sizeof packed);
+  if (size == 0) return page;
+  while (size % wire::kBlockBytes != 0) packed[size++] = 0;
+  return std::as_bytes(std::span(packed)).first(size);
+}
+
 }  // namespace
 
 void fill_random(std::span<std::byte> bytes) {
@@ -45,12 +56,11 @@ class PageSealer::Cipher {
     std::ignore = stream_.decrypt(nonce_from(seal), {}, cipher, plain);
     return same_tag(seal, seal_of(count, page, {plain, cipher.size()}));
   }
-
- private:
   [[nodiscard]] Tag seal_of(AesGcm::Nonce count, Bytes page, Bytes plain) const {
     return veil_(hash_.authenticate(count, {plain, page}));
   }
 
+ private:
   AesGcm hash_;
   TagVeil veil_;
   AesGcm stream_;  // Only for its counter mode.
@@ -82,14 +92,18 @@ void PageSealer::seal(Page page, wire::Version version, const std::byte* plain,
 
 void PageSealer::seal_compressed(Page page, wire::Version version, const std::byte* plain,
                                  wire::SealedPage& sealed) const {
-  constexpr size_t kLongestThatPays = kPageBytes * 15 / 16;
-  std::array<char, kLongestThatPays> packed;
-  const auto steady = steady_copy_of(plain);
-  size_t size = LZ4_compress_default(reinterpret_cast<const char*>(steady.data()), packed.data(), kPageBytes,
-                                     kLongestThatPays);
-  if (size == 0) return seal(page, version, plain, sealed);
-  while (size % wire::kBlockBytes != 0) packed[size++] = 0;
-  seal_blocks(page, version, std::as_bytes(std::span(packed)).first(size), sealed);
+  Packed packed;
+  seal_blocks(page, version, compress(steady_copy_of(plain), packed), sealed);
+}
+
+Seal PageSealer::seal_of(Page page, wire::Version version, const std::byte* plain, bool compressed) const {
+  const auto seal_of_blocks = [&](Bytes blocks) {
+    const uint32_t blank_bytes = kPageBytes - blocks.size();
+    return cipher_->seal_of({version, blank_bytes}, std::as_bytes(std::span(&page, 1)), blocks);
+  };
+  Packed packed;
+  return compressed ? seal_of_blocks(compress(steady_copy_of(plain), packed))
+                    : seal_of_blocks({plain, kPageBytes});
 }
 
 bool PageSealer::open(Page page, wire::Version version, const wire::SealedPage& sealed,

@@ -12,6 +12,7 @@
 namespace farfence {
 
 using Key = std::array<uint8_t, 32>;
+using Seal = decltype(wire::SealedPage::seal);
 
 void fill_random(std::span<std::byte> bytes);
 
@@ -40,6 +41,8 @@ class PageSealer {
   // give other bytes for the same nonce, so this is only for a version that this process has issued.
   void seal_compressed(Page page, wire::Version version, const std::byte* plain,
                        wire::SealedPage& sealed) const;
+  // The seal that one of those two would give it. Nothing is encrypted, so any version will do.
+  [[nodiscard]] Seal seal_of(Page page, wire::Version version, const std::byte* plain, bool compressed) const;
   // Either kind. On failure `plain` holds rubbish.
   [[nodiscard]] bool open(Page page, wire::Version version, const wire::SealedPage& sealed,
                           std::byte* plain) const;

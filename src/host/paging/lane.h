@@ -5,6 +5,7 @@
 #include <atomic>
 #include <vector>
 
+#include "crypto/page_seal.h"
 #include "host/link/outgoing.h"
 #include "host/paging/process.h"
 #include "host/paging/run_waits.h"
@@ -16,6 +17,7 @@ struct OpenedReply {
   struct Item : wire::PageItem {
     bool genuine = false;        // It opened under the version that the item gives.
     bool checksum_fits = false;  // It did not, though it is as its donor sent it.
+    Seal seal{};
   };
   absl::InlinedVector<Item, wire::kMaxPagesPerMessage> items;
   std::vector<std::byte> plain = std::vector<std::byte>(wire::kMaxPagesPerMessage * kPageBytes);

@@ -173,11 +173,12 @@ bool PageTable::revive(Extent extent) {
   return lost_ != lost_before;
 }
 
-void PageTable::relied_on(Extent extent, ExtentVersions& versions) const {
+void PageTable::relied_on(Extent extent, ExtentVersions& versions) {
   for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
     const Page page = first_page_of(extent) + offset;
     versions[offset] = is_newer_here(state(page)) || version(page) == kLostVersion ? 0 : version(page);
   }
+  originals.forget(extent);
 }
 
 void PageTable::list_resident(Extent extent, std::vector<ResidentRun>& runs) const {

@@ -7,6 +7,7 @@
 
 #include "base/prefetch.h"
 #include "base/result.h"
+#include "host/paging/evicting/originals.h"
 #include "host/paging/inherited_pages.h"
 #include "host/paging/process.h"
 #include "host/replicas/replicas.h"
@@ -120,8 +121,8 @@ class PageTable {
     return std::max<int64_t>(record_.stored_pages + unstored_, 0);
   }
 
-  // See StoredPages.
-  void relied_on(Extent extent, ExtentVersions& versions) const;
+  // See StoredPages. It forgets the extent's originals.
+  void relied_on(Extent extent, ExtentVersions& versions);
   // Adds the extent's mapped pages. None may be under an order or in a call.
   void list_resident(Extent extent, std::vector<ResidentRun>& runs) const;
   // For every extent, in rising order. The child gets their later changes too, until `stop_copying`.
@@ -129,6 +130,7 @@ class PageTable {
   void stop_copying();
 
   InheritedPages inherited;
+  Originals originals;
 
  private:
   // A restorer writes the count before the versions.

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "crypto/page_seal.h"
 #include "host/paging/process.h"
 #include "host/paging/run_waits.h"
 #include "wire/messages.h"
@@ -14,6 +15,7 @@ struct Delivery {
     Page page = 0;
     wire::Version version = 0;
     const std::byte* contents = nullptr;
+    Seal seal{};  // If it has a version.
     bool writable = false;
     bool awaited = false;
     // An outdated one is not to be mapped.

@@ -11,6 +11,7 @@ void LostPages::relied_on(Extent extent, ExtentVersions& versions) const {
 void LostPages::lose(Page page, wire::Version version) {
   context_.gate.close();
   PageTable& table = context_.table;
+  table.originals.forget(extent_of(page));
   const PageState state = table.state(page);
   if (table.version(page) != version || is_mapped_dirty(state) || state == PageState::moving ||
       state == PageState::outbox) {
