@@ -108,6 +108,7 @@ enum class Call : uint32_t {
   // examined. The answer's value is 1 if some could not be given one.
   unshare,
   unshare_local,  // The same for so many local pages, at the address in `bytes`.
+  fill,           // Begins to fill the range's writable, empty pages with zeros, as far as frames are free.
 };
 
 inline constexpr uint32_t kMostLocalPages = 1 << 14;
@@ -271,6 +272,11 @@ struct Members {
   int32_t pid = 0;
 };
 
+// By the process: the time for which its threads have waited, in ticks of the time-stamp counter.
+struct OwnWaits {
+  std::atomic<uint64_t> call_ticks;  // For the daemon or the evictor, in a memory call or a fork.
+};
+
 // By the daemon.
 struct Statistics {
   std::atomic<uint64_t> misses;  // Pages that a thread had to wait for from a donor, hinted or not.
@@ -366,6 +372,10 @@ struct Channel {
   alignas(kPartBytes) RefusedWrite refused_write;
   alignas(kPartBytes) Members members;
   alignas(kPartBytes) Statistics statistics;
+  alignas(64) OwnWaits own_waits;
+  // By the daemon, while it maps the kernel's page of zeros here. A page that is written meanwhile may be
+  // write-protected until then.
+  alignas(64) std::atomic<PageRange> getting_zeros;
   alignas(kPartBytes) Striping striping;
   // By the process, just before it forks: its child gets no mapped page here. They rise, and the rest are
   // empty.

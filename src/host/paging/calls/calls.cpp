@@ -153,6 +153,7 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
       snapshot_.reset();
       repair_wait_.reset();
       return Refusal::none;
+    case Kind::fill:
     case Kind::fork_tidy:
       break;
   }
