@@ -20,6 +20,7 @@
 #include "channel/pause.h"
 #include "channel/removals.h"
 #include "channel/striping.h"
+#include "channel/wanted.h"
 
 namespace farfence::channel {
 
@@ -47,6 +48,7 @@ struct Step {
 enum class Outcome : uint32_t {
   gone = 1,
   stayed,  // Pinned, locked or not writable: still mapped and unchanged.
+  returned,  // A dirty page that was wanted: mapped again. An earlier daemon takes it to have stayed.
 };
 
 // One for each page of the drop and move steps, in order.
@@ -363,6 +365,7 @@ struct Channel {
   alignas(kPartBytes) Drops drops;
   alignas(kPartBytes) Holds holds;
   alignas(kPartBytes) Pause pause;
+  Wanted<kOutboxSlots> wanted;
   alignas(kPartBytes) Removals removals;
   alignas(kPartBytes) Hints hints;
   Looks looks;

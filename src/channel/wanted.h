@@ -1,0 +1,31 @@
+// A thread may need a page while an order is taking it away. Only the process can put a moved page back, and
+// its evictor may be waiting in the kernel, or for a core. So the daemon asks a further thread, the returner,
+// which otherwise sleeps. That puts moved pages back, and carries out waiting orders of clean pages.
+//
+// No page's fate rests on a wish. If it goes unheard, the fault is served once the order is done.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+
+namespace farfence::channel {
+
+template <uint32_t Slots>
+struct Wanted {
+  [[nodiscard]] bool has(uint32_t slot) const { return (slots[slot / 64] & bit_of(slot)) != 0; }
+  void add(uint32_t slot) { slots[slot / 64] |= bit_of(slot); }
+  void remove(uint32_t slot) {
+    if (has(slot)) slots[slot / 64] &= ~bit_of(slot);
+  }
+
+  alignas(64) std::atomic<uint32_t> bell;  // Raised by the daemon, after a wish. A futex.
+  std::atomic<bool> has_returner;          // By the process.
+  // A bit for each slot of the outbox. By the daemon: the page that is moving to it is wanted back.
+  alignas(64) std::array<std::atomic<uint64_t>, Slots / 64> slots;
+
+ private:
+  static constexpr uint64_t bit_of(uint32_t slot) { return uint64_t{1} << (slot % 64); }
+};
+
+}  // namespace farfence::channel
