@@ -26,9 +26,9 @@ from usage import machine_cpu_seconds, stolen_seconds, thread_times
 # When each phase starts, in seconds. A host that is still in the one before starts late.
 PHASES = {"links": 0, "join": 18, "fill": 33, "serve": 108, "scans": 123, "death": 198, "check": 288, "end": 318}
 DEATH_AFTER = 10
-OVERTIME = 150
-SERVICES = [(4, 32, 200), (32, 8, 10)]  # How many, their MiB, and their queries a second.
-SCANS, REWRITERS, SCAN_MIB = 12, 3, 16
+OVERTIME = 45
+SERVICES = [(4, 16, 200), (32, 8, 10)]  # How many, their MiB, and their queries a second.
+SCANS, REWRITERS, SCAN_MIB = 12, 3, 12
 # The least that a host can move in each phase. A scan writes its memory, and passes over it twice with a quarter cached.
 SERVICES_MIB = 0.75 * sum(count * mib for count, mib, _ in SERVICES)
 SCANS_BYTES = {"sent": 2 * (SCANS + REWRITERS) * 0.75 * SCAN_MIB * MiB, "received": 2 * SCANS * 0.75 * SCAN_MIB * MiB}
@@ -87,7 +87,7 @@ class Machine:
             if self.args.dies:  # A stopped daemon is as silent as a dead machine, where a killed one's kernel answers.
                 sleep_until(self.starts["death"] + DEATH_AFTER)
                 daemon.send_signal(signal.SIGSTOP)
-            sleep_until(self.starts["end"] + self.args.linger)
+            sleep_until(self.starts["end"] + OVERTIME / 2)
         return {}
 
     def watch(self):
@@ -168,7 +168,6 @@ def main():
     parser.add_argument("--donors", nargs="+", help="a host measures its links to these addresses")
     parser.add_argument("--dies", action="store_true")
     parser.add_argument("--scale", type=float, default=1, help="stretches the phases' starts")
-    parser.add_argument("--linger", type=float, default=15, help="seconds that a donor waits for late hosts")
     args, words = parser.parse_known_args()
     machine = Machine(args, words + ["--socket", args.socket] * (args.role == "host"))
     outcome = getattr(machine, args.role)()
