@@ -4,6 +4,7 @@
 #include "net/buffer.h"
 #include "net/outbound.h"
 #include "net/peer.h"
+#include "net/reassembly.h"
 #include "net/session_table.h"
 #include "net/test_cluster.h"
 
@@ -248,25 +249,38 @@ TEST_F(ListenerSecurity, PiecesMayBeLostRepeatedAndReordered) {
   peer_.session()->path.datagram_bytes = 1472;
   std::mt19937 random(1);
   std::vector<Message> complete;
+  std::vector<Message> sent_whole;  // The same messages, as they cross the wire.
   std::vector<Message> datagrams;
   for (uint32_t i = 0; i < 60; ++i) {
     const Message message = make_message(1500 + random() % (kMaxMessageBytes - 1500), i);
     std::vector<Message> pieces = request(message);
+    Message sent;
+    for (std::span<std::byte> piece : pieces) sent = joined({sent, take_piece(piece).value().bytes});
     std::ranges::shuffle(pieces, random);
     if (i % 3 == 0) {
       pieces.back() = pieces.front();
     } else {
       pieces.push_back(pieces.front());
       complete.push_back(message);
+      sent_whole.push_back(sent);
     }
     datagrams.insert(datagrams.end(), pieces.begin(), pieces.end());
   }
-  std::ranges::shuffle(datagrams, random);
   for (const Message& datagram : datagrams) exchange(raw_, datagram);
+  EXPECT_TRUE(std::ranges::equal(server_.heard, complete, {}, &Heard::message));
 
-  EXPECT_EQ(server_.heard.size(), complete.size());
-  for (const Message& message : complete)
-    EXPECT_EQ(std::ranges::count(server_.heard, message, &Heard::message), 1);
+  // A pause can cost one of the messages that mingle, so these are joined while the clock stands still.
+  std::ranges::shuffle(datagrams, random);
+  Reassembly reassembly(2 * 60);
+  Buffer whole = make_buffer();
+  for (std::span<std::byte> datagram : datagrams) {
+    const Piece piece = take_piece(datagram).value();
+    if (!reassembly.add(piece, Instant(), whole)) continue;
+    const Bytes bytes(whole->data(), piece.envelope.message_bytes);
+    const auto is_original = [&](const Message& sent) { return std::ranges::equal(sent, bytes); };
+    EXPECT_EQ(std::erase_if(sent_whole, is_original), 1U);
+  }
+  EXPECT_TRUE(sent_whole.empty());
 }
 
 TEST_F(ListenerSecurity, UnfinishedMessagesMakeWayForNewOnes) {
