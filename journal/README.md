@@ -215,6 +215,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [fleet-model](fleet-model.md) | The model at the real load, and the faults that it found |
 | [status-cost](status-cost.md) | A few heartbeats for each host's status |
 | [separate-machines-0.6](separate-machines-0.6.md) | Deaths and restarts on separate machines, beside a scan of 100 GiB |
+| [where-the-time-goes](where-the-time-goes.md) | The main job on 300 hosts and 40 donors, against what the links allow |
 | [snapshots-and-restarts](snapshots-and-restarts.md) | Snapshots, large hosts and rolling restarts |
 
 ## Details that are too fine for the manual

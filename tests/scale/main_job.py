@@ -29,7 +29,7 @@ DEATH_AFTER = 10
 OVERTIME = 45
 SERVICES = [(4, 16, 200), (32, 8, 10)]  # How many, their MiB, and their queries a second.
 SCANS, REWRITERS, SCAN_MIB = 12, 3, 12
-# The least that a host can move in each phase. A scan writes its memory, and passes over it twice with a quarter cached.
+# The least that a host can move. A scan writes its memory, and passes over it twice with a quarter cached.
 SERVICES_MIB = 0.75 * sum(count * mib for count, mib, _ in SERVICES)
 SCANS_BYTES = {"sent": 2 * (SCANS + REWRITERS) * 0.75 * SCAN_MIB * MiB, "received": 2 * SCANS * 0.75 * SCAN_MIB * MiB}
 LEAST_BYTES = {"fill": {"sent": 2 * SERVICES_MIB * MiB}, "scans": SCANS_BYTES, "death": SCANS_BYTES,

@@ -8,6 +8,7 @@ import argparse
 import gzip
 import itertools
 import json
+import math
 import statistics
 import sys
 from pathlib import Path
@@ -18,7 +19,7 @@ from main_job import DEATH_AFTER, LEAST_BYTES
 
 def spread(values):
     """The median, the 90th percentile and the greatest."""
-    return np.percentile(list(values), [50, 90, 100]).round(2).tolist()
+    return np.percentile(list(values), [50, 90, 100], method="higher").round(2).tolist()
 
 
 def growth(samples, start, end):
@@ -29,9 +30,17 @@ def growth(samples, start, end):
             / (end - start) for name in names}
 
 
-def mean_growth(histories, start, end):
-    rates = [growth(samples, start, end) for samples in histories]
-    return {name: round(statistics.mean(rate.get(name, 0) for rate in rates), 3) for name in sorted(set().union(*rates))}
+def mean(rates):
+    rates = list(rates)
+    names = sorted(set().union(*rates))
+    return {name: round(statistics.mean(rate.get(name, 0) for rate in rates), 3) for name in names}
+
+
+def span_of(host, phase):
+    """When it began and ended there, which may be never. None if it did not begin."""
+    ends = {name: max(time or math.inf for time in times) for name, times in host["done"].items()}
+    start = max([host["starts"][phase], *(ends[name] for name in itertools.takewhile(phase.__ne__, ends))])
+    return (start, ends[phase]) if math.isfinite(start) else None
 
 
 def reports(polls, name):
@@ -42,10 +51,10 @@ def reports(polls, name):
             for poll in polls if (host := poll["hosts"].get(name))]
 
 
-def requests(hosts, start, end):
+def requests(hosts, spans):
     """Of the busy services' seconds, in milliseconds."""
-    seconds = [dict(zip(host["figures"], second)) for host in hosts for second in host["seconds"]
-               if start + 1 <= second[0] <= end]
+    seconds = [dict(zip(hosts[name]["figures"], second)) for name, (start, end) in spans.items()
+               for second in hosts[name]["seconds"] if start + 1 <= second[0] <= end]
     return seconds and {"hit_percent": round(100 - 100 * sum(each["misses"] for each in seconds)
                                              / sum(each["accesses"] for each in seconds), 1),
                         **{figure: spread(each[f"{figure}_us"] / 1e3 for each in seconds)
@@ -74,30 +83,34 @@ def main():
     rates = {way: statistics.mean(host["links"][way] for host in hosts.values()) for way in ("sent", "received")}
     print(json.dumps({"hosts": len(hosts), "donors": len(donors), **links, "bytes_a_second": rates}))
 
-    def shares(some, start, end):
-        return mean_growth([each["samples"] for each in some], start, end) | mean_growth(
-            filter(None, (reports(polls, name) for name, host in hosts.items() if host in some)), start, end)
+    def shares(spans):
+        """Of some hosts, each between its own two moments."""
+        return mean(growth(hosts[name]["samples"], *span) | growth(reports(polls, name), *span)
+                    for name, span in spans.items())
 
-    for (phase, start), (_, end) in itertools.pairwise(starts.items()):
-        row = {"phase": phase}
-        if phase in LEAST_BYTES:
-            took = {name: max(time or float("inf") for time in host["done"][phase]) - start for name, host in hosts.items()}
-            end = start + spread(took.values())[1]
-            row |= {"least_seconds": round(max(size / rates[way] for way, size in LEAST_BYTES[phase].items()), 1),
-                    "seconds": spread(took.values()),
-                    "last": {name: shares([hosts[name]], start, start + took[name]) | {"seconds": round(took[name], 1)}
-                             for name in sorted(took, key=took.get)[-3:]}}
-        if phase not in ("links", "join"):
-            print(json.dumps(row | {"hosts": shares(list(hosts.values()), start, end),
-                                    "donors": shares([each for each in donors.values() if not each["dies"]], start, end),
-                                    "requests": requests(hosts.values(), start, end)}))
+    def donors_shares(*span):
+        return mean(growth(donor["samples"], *span) for donor in donors.values() if not donor["dies"])
+
+    for phase, least in LEAST_BYTES.items():
+        spans = {name: span for name, host in hosts.items() if (span := span_of(host, phase))}
+        took = {name: end - start for name, (start, end) in spans.items()}
+        seconds, last_tenth = spread(took.values()), sorted(took, key=took.get)[-len(took) // 10:]
+        spans = {name: (start, min(end, start + seconds[1], polls[-1]["time"])) for name, (start, end) in spans.items()
+                 if start < polls[-1]["time"]}
+        print(json.dumps({"phase": phase, "began": len(took), "finished": sum(map(math.isfinite, took.values())),
+                          "least_seconds": round(max(size / rates[way] for way, size in least.items()), 1),
+                          "seconds": seconds, "hosts": shares(spans),
+                          "last_tenth": shares({name: spans[name] for name in last_tenth if name in spans}),
+                          "donors": donors_shares(starts[phase], starts[phase] + min(seconds[0], 60)),
+                          "requests": requests(hosts, spans)}))
     repairs = repair_times(polls, starts["death"] + DEATH_AFTER)
     print(json.dumps({"phase": "repair", "hosts": len(repairs), "seconds": spread(repairs.values() or [0]),
                       "bytes": sum(host["repaired_bytes_total"] for host in polls[-1]["hosts"].values()),
                       "bytes_left": sum(host["single_copy_bytes"] for host in polls[-1]["hosts"].values())}))
     failed = sum(status != 0 for host in hosts.values() for status in host["statuses"])
     totals = {total: sum(host[total] for host in hosts.values()) for total in ("accesses", "wrong_reads")}
-    print(json.dumps({**totals, "failed": failed}))
+    print(json.dumps({**totals, "failed": failed, "miss_p50_ms": spread(
+        service["miss_p50_us"] / 1e3 for host in hosts.values() for service in host["busy_services"])}))
     return bool(failed or totals["wrong_reads"])
 
 
