@@ -28,6 +28,10 @@ constexpr SendLimit::Burst kForReturn{.each = 24, .all = 192};
 constexpr SendLimit::Gaps kSpares{.each = 500ms, .all = 100ms};
 constexpr SendLimit::Burst kSpare{.each = 24, .all = 64};
 
+constexpr Duration kLongestLull = 8ms;
+constexpr Duration kWitnessGap = 500ms;
+constexpr int kWitnessBurst = 16;  // A rack's worth.
+
 constexpr Duration kNewsGap = 500us;
 constexpr int kNewsBurst = 1024;
 
@@ -45,6 +49,13 @@ void DonorWatch::note_late(DonorIndex donor) {
   if (!signals_[donor].suspicion.compare_exchange_strong(before, Suspicion::late)) return;
   signals_[donor].replied = false;
   state_.wake();
+}
+
+void DonorWatch::note_slow(DonorIndex donor, Instant asked, Instant now) {
+  Instant since = kNever;
+  if (!signals_[donor].slow_since.compare_exchange_strong(since, asked) &&
+      now - since >= hedge_after({}, round_trip(donor)))
+    note_late(donor);
 }
 
 void DonorWatch::note_forgery(DonorIndex donor) {
@@ -105,6 +116,7 @@ Instant DonorWatch::tick(DonorIndex index, bool has_copies, Instant now,
     next = turn_of_heartbeat(index, now);
   }
   judge_silence(index, now);
+  next = std::min(next, judge_lull(index, now));
   const bool is_awaited = pulse.awaits_answer() && state_.view[index].up() && is_watched(index);
   return std::min({next, next_trial, is_awaited ? now + kLookWhileWaiting : kNever});
 }
@@ -165,6 +177,51 @@ Instant DonorWatch::end_of_rest(bool has_copies, Instant now) {
   const Instant end = now + rest - Duration(dice_.next() % (rest / 16).count());
   const Duration own_phase(scramble(state_.options.random_seed) % kRestsEndEvery.count());
   return end - (end.time_since_epoch() + own_phase) % kRestsEndEvery;
+}
+
+// Silence takes long to prove, and writes wait meanwhile. So they go around a busy donor that has stopped
+// answering altogether, once another has answered a later heartbeat. Returns when to look again.
+Instant DonorWatch::judge_lull(DonorIndex index, Instant now) {
+  Donor& donor = donors_[index];
+  const bool is_awaited = state_.view[index].up() && suspected(index) && donor.pulse.awaits_answer();
+  donor.lull.look(signals_[index].answers, is_awaited, now);
+  const Instant since = donor.lull.since();
+  if (since >= now) {
+    donor.witness.reset();
+    set_stopped(index, false);
+  }
+  if (since == kNever || !state_.view[index].sound()) return kNever;
+  const Instant due = since + kLongestLull + donor.pulse.patience(now) + 2 * donor.pulse.round_trip();
+  const Instant witnessed_from = due - kLookForReply;
+  if (now < witnessed_from) return since == now ? now + kLookForReply : witnessed_from;
+  if (!donor.witness) donor.witness = call_witness(index, now);
+  if (now < due) return due;
+  if (donor.witness && last_heard(*donor.witness) > since + kLongestLull / 2) set_stopped(index, true);
+  return kNever;
+}
+
+// One of another domain, whose heartbeat can be spared.
+std::optional<DonorIndex> DonorWatch::call_witness(DonorIndex index, Instant now) {
+  for (size_t step = 1; step < donors_.size(); ++step) {
+    const auto other = static_cast<DonorIndex>((index + step) % donors_.size());
+    const DonorView& view = state_.view[other];
+    if (!view.sound() || view.domain == state_.view[index].domain || donors_[other].pulse.awaits_answer())
+      continue;
+    if (!witnesses_.take(kWitnessGap, kWitnessBurst, now)) break;
+    donors_[other].pulse.hurry(now);
+    state_.wake();
+    return other;
+  }
+  return std::nullopt;
+}
+
+void DonorWatch::set_stopped(DonorIndex index, bool has_stopped) {
+  if (std::exchange(donors_[index].has_stopped, has_stopped) == has_stopped) return;
+  if (has_stopped)
+    spdlog::info("donor {} has stopped answering, so writes go around it", state_.name_of(index));
+  DonorView view = state_.view[index];
+  view.late = has_stopped;
+  state_.update(index, view);
 }
 
 void DonorWatch::judge_silence(DonorIndex index, Instant now) {

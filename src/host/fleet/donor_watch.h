@@ -7,7 +7,9 @@
 
 #include "host/fleet/absences.h"
 #include "host/fleet/fleet_state.h"
+#include "host/fleet/lull.h"
 #include "host/fleet/trials.h"
+#include "host/link/read_times.h"
 #include "host/link/second_reads.h"
 
 namespace farfence::host {
@@ -25,6 +27,7 @@ class DonorWatch final : private Trials::Surroundings {
   // These take no lock. Fleet describes them.
   void suspect(DonorIndex donor);
   void note_late(DonorIndex donor);
+  void note_slow(DonorIndex donor, Instant asked, Instant now);
   void note_overdue(DonorIndex donor) {
     trials_.note_overdue(donor);
     note_late(donor);
@@ -40,9 +43,12 @@ class DonorWatch final : private Trials::Surroundings {
   void note_page(DonorIndex donor, bool was_needed) {
     second_reads_.on_answer(donor, was_needed);
     note_reply(donor);
+    if (signals_[donor].slow_since.load(std::memory_order_relaxed) != kNever)
+      signals_[donor].slow_since = kNever;
   }
-  [[nodiscard]] bool may_read_again(DonorIndex donor, bool is_overdue, Instant now) {
-    return second_reads_.take(donor, is_overdue, now);
+  ReadTimes& read_times(DonorIndex donor) { return signals_[donor].read_times; }
+  [[nodiscard]] bool may_read_again(DonorIndex donor, Repeat repeat, Instant now) {
+    return second_reads_.take(donor, repeat, now);
   }
   [[nodiscard]] bool suspected(DonorIndex donor) const {
     return signals_[donor].suspicion != Suspicion::none;
@@ -88,6 +94,9 @@ class DonorWatch final : private Trials::Surroundings {
 
   struct Donor {
     Pulse pulse;
+    Lull lull;
+    std::optional<DonorIndex> witness;  // Of that lull.
+    bool has_stopped = false;           // So writes go around it, though it is not yet silent.
     Absences absences;
     Instant expected_until;
     Instant rest_ends{};          // Its next heartbeat is then under no limit.
@@ -100,9 +109,13 @@ class DonorWatch final : private Trials::Surroundings {
     std::atomic<bool> replied = false;  // To a read or write, since it was last suspected or asked.
     std::atomic<Duration> round_trip{};
     std::atomic<Duration> least_round_trip{};
+    std::atomic<Instant> slow_since = kNever;  // It has answered no read since one was asked then.
+    alignas(64) ReadTimes read_times;
+    alignas(64) std::atomic<uint64_t> answers = 0;
   };
 
   void note_reply(DonorIndex donor) {
+    signals_[donor].answers.fetch_add(1, std::memory_order_relaxed);
     if (!signals_[donor].replied.load(std::memory_order_relaxed)) signals_[donor].replied = true;
   }
   // These return when a heartbeat may be sent. If that is now, it has been counted against its limit.
@@ -110,6 +123,9 @@ class DonorWatch final : private Trials::Surroundings {
   Instant turn_after_late_reply(DonorIndex index, Instant now);
   Instant turn_of_repeat(DonorIndex index, Instant now);
   [[nodiscard]] Instant end_of_rest(bool has_copies, Instant now);
+  Instant judge_lull(DonorIndex index, Instant now);
+  std::optional<DonorIndex> call_witness(DonorIndex index, Instant now);
+  void set_stopped(DonorIndex index, bool has_stopped);
   void judge_silence(DonorIndex index, Instant now);
 
   [[nodiscard]] bool is_watched(DonorIndex donor) const override {
@@ -131,6 +147,7 @@ class DonorWatch final : private Trials::Surroundings {
   SendLimit checks_;  // Heartbeats that tell whether a donor lives, if work rests on that.
   SendLimit spares_;  // The others that are sent because it is late.
   TokenBucket news_;  // Those that are sent for what they carry.
+  TokenBucket witnesses_;
   SecondReads second_reads_;
   Dice dice_{state_.options.random_seed, 1};
   Duration usual_delay_{};

@@ -84,8 +84,18 @@ void Fleet::note_overdue(DonorIndex donor) { watch.note_overdue(donor); }
 void Fleet::note_unanswered(DonorIndex donor, Sendings& sendings) { watch.note_unanswered(donor, sendings); }
 void Fleet::note_work(DonorIndex donor) { watch.note_work(donor); }
 void Fleet::note_page(DonorIndex donor, bool was_needed) { watch.note_page(donor, was_needed); }
-bool Fleet::may_read_again(DonorIndex donor, bool is_overdue, Instant now) {
-  return watch.may_read_again(donor, is_overdue, now);
+void Fleet::time_read(DonorIndex donor, Instant asked, Instant arrived, bool asked_once) {
+  watch.read_times(donor).add(asked, arrived, asked_once);
+}
+Duration Fleet::second_read_after(DonorIndex donor) const {
+  return std::min(watch.read_times(donor).unusual(), hedge_after({}, round_trip(donor)));
+}
+void Fleet::note_slow(DonorIndex donor, Instant asked, Instant now) { watch.note_slow(donor, asked, now); }
+bool Fleet::has_overtaken(DonorIndex donor, Instant asked) const {
+  return watch.read_times(donor).has_overtaken(asked);
+}
+bool Fleet::may_read_again(DonorIndex donor, Repeat repeat, Instant now) {
+  return watch.may_read_again(donor, repeat, now);
 }
 int Fleet::reluctance_to_read(DonorIndex donor) const { return watch.reluctance_to_read(donor); }
 Duration Fleet::round_trip(DonorIndex donor) const { return watch.round_trip(donor); }

@@ -21,6 +21,7 @@ class ProcessGroups;
 class RepairThrottle;
 class Reservations;
 class Wants;
+enum class Repeat : uint8_t;
 struct Sendings;
 
 struct DonorReport {
@@ -95,8 +96,16 @@ class Fleet {
   void note_work(DonorIndex donor);
   // It has answered a read that a thread waited for, unless the page had come already.
   void note_page(DonorIndex donor, bool was_needed);
+  // The page of a service's read, which was first asked of this donor, has come.
+  void time_read(DonorIndex donor, Instant asked, Instant arrived, bool asked_once);
+  // When a service's read of this donor is worth a second, of another copy.
+  [[nodiscard]] Duration second_read_after(DonorIndex donor) const;
+  // One has taken that long. It is late only if it goes on answering none.
+  void note_slow(DonorIndex donor, Instant asked, Instant now);
+  // It has answered a service's read that was asked after then.
+  [[nodiscard]] bool has_overtaken(DonorIndex donor, Instant asked) const;
   // Whether it may be asked for a page that is on its way, perhaps from another donor. A yes is counted.
-  [[nodiscard]] bool may_read_again(DonorIndex donor, bool is_overdue, Instant now);
+  [[nodiscard]] bool may_read_again(DonorIndex donor, Repeat repeat, Instant now);
   // Of equally good copies, the one with the least is read. It is 0 for a prompt donor, rises with each
   // doubling of a long round trip, and by less with suspicion. It stays below 256.
   [[nodiscard]] int reluctance_to_read(DonorIndex donor) const;

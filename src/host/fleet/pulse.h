@@ -45,6 +45,8 @@ class Pulse {
   [[nodiscard]] bool is_wanted() const { return wanted_; }
   [[nodiscard]] Instant sent_at() const { return sent_at_; }
 
+  // For answers that have lately come late, its own or most donors'.
+  [[nodiscard]] Duration patience(Instant now) const { return std::max(allowance(now), least_allowance_); }
   [[nodiscard]] bool silent(Instant now) const {
     // Eight long round trips are more than an access may wait.
     const Duration most = std::max({kMostAllowance, patience(now), round_trip_ * 3 / 2});
@@ -158,7 +160,6 @@ class Pulse {
     Instant at;
   };
 
-  [[nodiscard]] Duration patience(Instant now) const { return std::max(allowance(now), least_allowance_); }
   [[nodiscard]] Duration retry(Instant now) const {
     return kRetry + patience(now) / (kMissesForSilence + 1) +
            (pressed_ ? std::min(round_trip_, kRetry) : round_trip_);

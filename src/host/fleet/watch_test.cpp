@@ -95,9 +95,9 @@ TEST_F(WatchTest, LostReadsAreRepeatedAtOnceAndLateOnesSeldom) {
   int repeats_if_lost = 0;
   int repeats_if_late = 0;
   for (int read = 0; read < 8000; ++read) {
-    repeats_if_lost += int{fleet_.may_read_again(0, /*is_overdue=*/false, now_)};
+    repeats_if_lost += int{fleet_.may_read_again(0, Repeat::timely, now_)};
     fleet_.note_page(0, /*was_needed=*/true);
-    const bool repeated = fleet_.may_read_again(1, /*is_overdue=*/false, now_);
+    const bool repeated = fleet_.may_read_again(1, Repeat::timely, now_);
     repeats_if_late += int{repeated};
     fleet_.note_page(1, /*was_needed=*/true);
     if (repeated) fleet_.note_page(1, /*was_needed=*/false);

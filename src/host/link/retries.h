@@ -17,6 +17,13 @@ constexpr Duration allow_for(int count, Duration round_trip) {
 // Another copy may be prompt, however long this one's round trip is.
 constexpr Duration before_next_copy(Duration wait) { return std::min<Duration>(wait, 250ms); }
 
+// Of a read that a thread waits for.
+enum class Repeat : uint8_t {
+  early,  // It is only slower than usual, which is not held against its donor.
+  timely,
+  overdue,
+};
+
 // For a read that a thread has waited for so long: when to ask the next copy.
 constexpr Duration hedge_after(Duration waited, Duration round_trip) {
   return std::clamp(waited / 4, kHedgeAfter, kLongestHedge) + before_next_copy(3 * round_trip);

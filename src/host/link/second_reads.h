@@ -1,5 +1,6 @@
 #pragma once
 
+#include "host/link/retries.h"
 #include "host/link/send_limit.h"
 
 namespace farfence::host {
@@ -12,17 +13,28 @@ namespace farfence::host {
 //
 // A full link both delays reads and drops them. So reads that are *overdue* have a further share, of one in
 // four.
+//
+// An *early* read guesses that a donor has lost its core, so one of its two answers is needless in any case.
+// These have an account of their own, for the whole host, which allows one for every six reads.
 class SecondReads {
  public:
   // It writes nothing while no read is repeated.
   void on_answer(DonorIndex donor, bool was_needed) {
-    add(debts_[donor].early, was_needed ? -kEarned : kForfeited);
-    if (was_needed) add(debts_[donor].overdue, -1);
+    if (was_needed) {
+      add(debts_[donor].timely, -kEarned);
+      add(debts_[donor].overdue, -1);
+      add(early_debt_, -1);
+    } else if (needless_expected_.load(std::memory_order_relaxed) != 0) {
+      add(needless_expected_, -1);
+    } else {
+      add(debts_[donor].timely, kForfeited);
+    }
   }
 
-  [[nodiscard]] bool take(DonorIndex donor, bool is_overdue, Instant now) {
-    return borrow(debts_[donor].early, 1) ||
-           (is_overdue &&
+  [[nodiscard]] bool take(DonorIndex donor, Repeat repeat, Instant now) {
+    if (repeat == Repeat::early) return take_early();
+    return borrow(debts_[donor].timely, 1) ||
+           (repeat == Repeat::overdue &&
             (borrow(debts_[donor].overdue, kAnswersForOverdue) || unearned_.take(donor, kBurst, now)));
   }
 
@@ -30,12 +42,13 @@ class SecondReads {
   static constexpr int kEarned = 3;
   static constexpr int kForfeited = 23;
   static constexpr int kAnswersForOverdue = 4;
+  static constexpr int kAnswersForEarly = 6;
   static constexpr int kReadsInAdvance = 64;
   static constexpr int kMostDebt = 16384;  // A queue gives its needless answers all together.
   static constexpr SendLimit::Burst kBurst{.each = 8, .all = 64};
 
   struct Debts {
-    std::atomic<int> early = 0;
+    std::atomic<int> timely = 0;
     std::atomic<int> overdue = 0;
   };
 
@@ -50,6 +63,14 @@ class SecondReads {
     return true;
   }
 
+  bool take_early() {
+    if (!borrow(early_debt_, kAnswersForEarly)) return false;
+    if (needless_expected_.load(std::memory_order_relaxed) < kReadsInAdvance) add(needless_expected_, 1);
+    return true;
+  }
+
+  std::atomic<int> early_debt_ = 0;
+  std::atomic<int> needless_expected_ = 0;
   std::vector<Debts> debts_{kMaxDonors};
   SendLimit unearned_{{.each = 50ms, .all = 5ms}};
 };

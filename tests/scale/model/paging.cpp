@@ -253,11 +253,17 @@ void Faults::hedge(Request& request, Instant now) {
   const host::ExtentMap& map = request.process->map();
   const Extent extent = extent_of(request.pages.first);
   Copy copy{.ref = map.routes().first_to_read(extent)};
-  if (!request.asked.empty()) {
-    suspect_silent(request, &host::Fleet::note_late);
+  const bool is_first = request.asked.empty();
+  if (is_first) {
+    request.first_donor = copy.donor();
+  } else {
     const host::Copies order = map.read_order(extent);
-    const Copy* next = host::copy_to_ask_again(order, request.asked[0].donor(), request.began,
-                                               request.asked_at, host_.fleet, now);
+    const host::DonorIndex donor = request.asked[0].donor();
+    const bool is_early = now - request.began < host::hedge_after({}, host_.fleet.round_trip(donor));
+    if (!is_early) suspect_silent(request, &host::Fleet::note_late);
+    const Copy* next =
+        is_early ? host::copy_to_ask_early(order, donor, request.began, map.view(), host_.fleet, now)
+                 : host::copy_to_ask_again(order, donor, request.began, request.asked_at, host_.fleet, now);
     request.due = now + host::hedge_after(now - request.began, {});
     if (next == nullptr) return;
     copy = *next;
@@ -265,11 +271,14 @@ void Faults::hedge(Request& request, Instant now) {
   request.asked_at = now;
   request.asked.clear();
   ask(request, copy, wire::Kind::read, Traffic::urgent);
-  request.due = now + host::hedge_after(now - request.began, host_.fleet.round_trip(copy.donor()));
+  request.due =
+      now + (is_first ? host_.fleet.second_read_after(copy.donor())
+                      : host::hedge_after(now - request.began, host_.fleet.round_trip(copy.donor())));
 }
 
 void Faults::on_answer(Request& request, Instant now) {
   request.due = kNever;
+  host_.fleet.time_read(request.first_donor, request.began, now, request.asked_at == request.began);
   if (!paging_.haste.times_misses(request.began)) return;
   paging_.faults.record(now - request.began);
   paging_.misses.record(host_.urgent_workers.run(kHostMiss.of(1), now) - request.began +

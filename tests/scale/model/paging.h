@@ -43,6 +43,7 @@ class Flow : public Task, private Socket {
     PageRange pages;
     Instant began;
     Instant asked_at{};
+    host::DonorIndex first_donor = 0;
     Instant due{};  // kNever once it is done.
     uint32_t pages_streamed = 0;
     host::Copies asked;

@@ -9,7 +9,7 @@ namespace farfence::host {
 namespace {
 
 constexpr Duration kStalledAfter = 2ms;
-constexpr Duration kRedirectAfter = 5ms;  // A change of the map. By then nearly all pages have been stored.
+constexpr Duration kRedirectAfter = 1ms;  // A change of the map. By then nearly all pages have been stored.
 constexpr Duration kResendPutOffAfter = 100ms;  // The donor may have had no room to keep it.
 
 }  // namespace

@@ -168,6 +168,9 @@ Instant Loader::retry(Page page, Load& load, Reads& reads, Instant now) {
 const Copy* Loader::choose_copy(Load& load, const Copies& order, Instant now) {
   if (load.attempts == 0) return order.data();
   if (load.due == Instant{}) return &copy_after(order, load.donor);  // It was refused.
+  if (load.attempts == 1 && load.asked_at != kNever &&
+      now - load.asked_at < hedge_after({}, context_.fleet.round_trip(load.donor)))
+    return copy_to_ask_early(order, load.donor, load.asked_at, context_.map.view(), context_.fleet, now);
   context_.fleet.note_late(load.donor);
   const Instant last_asked = std::max(load.wanted_at, load.repeated_at);
   const Copy* copy = copy_to_ask_again(order, load.donor, load.wanted_at, last_asked, context_.fleet, now);
@@ -270,6 +273,8 @@ void Loader::enter_arrival(const PageEvent& arrival) {
     context_.count_wait(load->waited_before, std::max(arrival.time - load->wanted_at, Duration{}));
     context_.run.waits.add_fetch(load->wanted_at, load->asked_at, arrival.time, load->first_donor,
                                  {.on_link = arrival.earlier, .unread = arrival.unread});
+    if (context_.run.latency_class && load->asked_at <= arrival.time)
+      context_.fleet.time_read(load->first_donor, load->asked_at, arrival.time, load->attempts == 1);
     if (load->speculative) how = Arrival::ahead;
   }
   if (arrival.awaited && !is_awaited(page)) loads_.erase(page);

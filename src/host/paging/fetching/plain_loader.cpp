@@ -43,7 +43,8 @@ bool PlainLoader::demand(const Fault& fault, const Terms& terms, Errands& errand
     if (event.due <= now && context_.run.fetch_cap.try_book(now)) {
       errands.reads.add(copy, page);
       event.asked = true;
-      event.due = now + hedge_after({}, context_.fleet.round_trip(copy.donor));
+      event.due = now + (service ? context_.fleet.second_read_after(copy.donor)
+                                 : hedge_after({}, context_.fleet.round_trip(copy.donor)));
     }
   }
   if (event.kind == PageEvent::Kind::missed) guess_at_write(fault);
