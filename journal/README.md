@@ -39,6 +39,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [nudges](nudges.md) | An unmodified thread spins in a signal handler instead of sleeping |
 | [services-tail](services-tail.md) | Evictors offer their cores, services preempt batch work, and what is left of the tail |
 | [miss-timeline](miss-timeline.md) | Where a miss's time goes on a full host |
+| [where-a-miss-waits](where-a-miss-waits.md) | Computing, sending and waiting, in the typical miss and in the slowest misses and queries |
 | [writes](writes.md) | A page that is likely to be written is mapped dirty at once |
 | [store-stalls](store-stalls.md) | What holds graph stores back |
 | [client-spinning](client-spinning.md) | A process spins for the daemon only while its CPU is idle |
