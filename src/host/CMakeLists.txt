@@ -50,7 +50,9 @@ add_library(farfence_pager STATIC
   paging/partition.cpp
   paging/partition/core.cpp
   paging/partition/fork_watch.cpp
+  paging/partition/leftovers.cpp
   paging/partition/lost_pages.cpp
+  paging/partition/rebuild.cpp
   paging/partition/report.cpp
   paging/partition/serving.cpp
   paging/partition/start.cpp

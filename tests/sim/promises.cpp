@@ -202,6 +202,7 @@ void Promises::check_sums(const Daemon& daemon) const {
   bool has_clones = false;
   for (const Service& service : daemon.services()) {
     const Process& process = service.process();
+    if (!process.map->is_restored()) return;
     const std::optional<host::ExtentSums> own = process.map->tally().recount();
     require(own.has_value(), "books: the totals of {} differ from a recount", process.name);
     sums += *own;

@@ -53,12 +53,9 @@ void InheritedPages::guard(std::span<const ResidentRun> resident, AddressSpace& 
   }
 }
 
-void InheritedPages::recover(std::span<const ResidentRun> resident) {
-  for (const auto& [pages, is_unprotected] : resident) {
-    for (Page page = pages.first; guarded_ != nullptr && !is_unprotected && page < pages.end(); ++page) {
-      if (is_guarded(page)) untouched_.insert(page);
-    }
-  }
+void InheritedPages::recover(Page page, bool is_untouched) {
+  if (counting_) own_.erase(page);
+  if (is_untouched && is_guarded(page)) untouched_.insert(page);
 }
 
 void InheritedPages::guard_parent(channel::Channel& channel, std::span<const ResidentRun> dirty,

@@ -27,8 +27,8 @@ class InheritedPages {
   static void mark_guarded(channel::PageBits& guarded, std::span<const ResidentRun> resident);
   // For a new child, once its pages have been entered, and before it runs any of the program's code.
   void guard(std::span<const ResidentRun> resident, AddressSpace& space, const FrameAccount& frames);
-  // In its place, for a child that an earlier daemon has served, and has never guarded as a parent.
-  void recover(std::span<const ResidentRun> resident);
+  // In its place, for each page that an earlier daemon left mapped, once it has been entered.
+  void recover(Page page, bool is_untouched);
   // For a parent whose writes must be seen, while the gate is closed.
   void guard_parent(channel::Channel& channel, std::span<const ResidentRun> dirty, AddressSpace& space);
   // Whether the page is dirty, whatever its protection says.

@@ -35,6 +35,7 @@ PageTable::PageTable(Replicas& replicas, channel::Channel& channel)
       map_(replicas.map),
       channel_(channel) {
   if (!record_.may_have_lost_pages) return;
+  map_.restore_all();
   for (const Extent extent : replicas.map.open_extents()) {
     for (Page page = first_page_of(extent); written(extent) && page < first_page_of(extent + 1); ++page)
       lost_ += version(page) == kLostVersion ? 1 : 0;
@@ -71,6 +72,7 @@ std::optional<PageWord> PageTable::change(Page page, PageState from, PageState t
 void PageTable::set_state(Page page, PageState state, bool unlisted) {
   const PageState before = this->state(page);
   if (before == PageState::absent) --count_of(before);
+  unrecovered.note_known(page);
   follow(page, before, state);
   update(word_of(page), [&](PageWord& word) {
     FARFENCE_CHECK(word.state == before);
@@ -79,6 +81,11 @@ void PageTable::set_state(Page page, PageState state, bool unlisted) {
     return true;
   });
   if (state == PageState::absent) ++count_of(state);
+}
+
+void PageTable::expect_unrecovered(uint64_t pages) {
+  const int32_t before = std::exchange(unrecovered_pages_, static_cast<int32_t>(pages));
+  count_of(PageState::absent) += before - unrecovered_pages_;
 }
 
 std::optional<PageWord> PageTable::flag_loading(Page page, PageWord flags) {

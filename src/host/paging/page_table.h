@@ -10,6 +10,7 @@
 #include "host/paging/evicting/originals.h"
 #include "host/paging/inherited_pages.h"
 #include "host/paging/process.h"
+#include "host/paging/unrecovered.h"
 #include "host/replicas/replicas.h"
 #include "host/replicas/stored_pages.h"
 
@@ -129,6 +130,13 @@ class PageTable {
   void copy_versions(Extent extent, PartitionRecord& child);
   void stop_copying();
 
+  // After a takeover. So many frames count as held, for pages that are mapped and have yet to be recovered.
+  void expect_unrecovered(uint64_t pages);
+  [[nodiscard]] uint64_t unrecovered_pages() const { return unrecovered_pages_; }
+  // Before the version is used of a page whose extent may be unrecovered.
+  void restore_copies_of(Page page) { map_.restore(extent_of(page)); }
+
+  Unrecovered unrecovered;
   InheritedPages inherited;
   Originals originals;
 
@@ -153,12 +161,13 @@ class PageTable {
   void follow(Page page, PageState before, PageState state);
 
   PartitionRecord& record_;
-  const ExtentMap& map_;
+  ExtentMap& map_;
   channel::Channel& channel_;
   Mapping words_ = Mapping::zeroed(kArenaPages);
   Mapping held_by_extent_ = Mapping::zeroed(kArenaExtents * sizeof(uint16_t));
   Mapping changed_by_extent_ = Mapping::zeroed(kArenaExtents * sizeof(bool));
   uint64_t lost_ = 0;
+  int32_t unrecovered_pages_ = 0;
   PartitionRecord* child_ = nullptr;
   Page copied_ = 0;  // It has the versions before this.
   alignas(64) std::array<std::atomic<int32_t>, static_cast<size_t>(PageState::outbox) + 1> counts_{

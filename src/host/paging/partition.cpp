@@ -1,5 +1,6 @@
 #include "host/paging/partition.h"
 
+#include "host/paging/partition/rebuild.h"
 #include "host/paging/partition/serving.h"
 #include "host/paging/partition/start.h"
 #include "host/paging/partition/upkeep.h"
@@ -15,12 +16,29 @@ struct Partition::Inside {
 };
 
 Partition::Partition(const PartitionParts& parts) : inside_(std::make_unique<Inside>(parts)) {}
+
+Partition::Partition(const PartitionParts& parts, std::span<const ResidentRun> resident, bool taking_over,
+                     Instant now)
+    : Partition(parts) {
+  taking_over ? take_over({}, now) : start(resident, now);
+  while (!is_rebuilt()) rebuild_more();
+}
+
 Partition::~Partition() = default;
 
-void Partition::start(std::span<const ResidentRun> resident, bool taking_over, Instant now) {
+void Partition::start(std::span<const ResidentRun> resident, Instant now) {
   const PartitionCore::Lock lock(inside_->core.mutex);
-  start_partition(inside_->core, resident, taking_over, now);
+  start_partition(inside_->core, resident, now);
 }
+
+void Partition::take_over(const Leftovers& leftovers, Instant now) {
+  const PartitionCore::Lock lock(inside_->core.mutex);
+  take_partition_over(inside_->core, leftovers, now);
+}
+
+bool Partition::is_rebuilt() const { return inside_->core.is_rebuilt(); }
+bool Partition::rebuild_more() { return recover_more_extents(inside_->core); }
+bool Partition::restore_more_copies() { return host::restore_more_copies(inside_->core); }
 
 void Partition::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
   inside_->serving.serve(faults, lane, now);
@@ -54,7 +72,8 @@ std::optional<Inheritance> Partition::on_fork() {
 void Partition::trim_record() {
   PartitionCore& core = inside_->core;
   const PartitionCore::Lock lock(core.mutex);
-  if (!core.calls.in_progress() && !core.room.busy()) core.context.replicas.unback_unused();
+  if (core.context.map.is_restored() && !core.calls.in_progress() && !core.room.busy())
+    core.context.replicas.unback_unused();
 }
 
 void Partition::kill(std::string_view reason, Instant now) {

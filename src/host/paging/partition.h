@@ -11,6 +11,7 @@
 namespace farfence::host {
 
 struct Inheritance;
+struct Leftovers;
 
 // One process's far memory: its frames, faults, write-backs and replicas. It shares no queue and no lock with
 // any other, so nothing that its process does can make a neighbour's fault wait.
@@ -19,15 +20,22 @@ struct Inheritance;
 // Plain faults and their replies pass a gate instead of taking its lock: see docs/miss-path.md.
 class Partition {
  public:
-  // It can be reported on at once, but is served only after `start`, which takes time for each page.
+  // It can be reported on at once, but is served only after `start` or `take_over`.
   explicit Partition(const PartitionParts& parts);
-  // `resident` is what is mapped already: after a fork, or when a daemon takes over from another.
-  void start(std::span<const ResidentRun> resident, bool taking_over, Instant now);
-  Partition(const PartitionParts& parts, std::span<const ResidentRun> resident, bool taking_over, Instant now)
-      : Partition(parts) {
-    start(resident, taking_over, now);
-  }
+  // `resident` is what a child of fork has mapped already. It takes time for each page.
+  void start(std::span<const ResidentRun> resident, Instant now);
+  // Started, or taken over and rebuilt.
+  Partition(const PartitionParts& parts, std::span<const ResidentRun> resident, bool taking_over,
+            Instant now);
   ~Partition();
+
+  // From an earlier daemon. Faults are served from now on, and all else once it is rebuilt.
+  void take_over(const Leftovers& leftovers, Instant now);
+  [[nodiscard]] bool is_rebuilt() const;
+  // One short step, which blocks while the process is stuck. False if the process could not be examined.
+  bool rebuild_more();
+  // One short step of that part which does not look at the process. False once the fleet knows every copy.
+  bool restore_more_copies();
 
   // Serves faults, hints and overdue reads.
   void serve(std::span<const Fault> faults, Lane& lane, Instant now);

@@ -65,9 +65,12 @@ struct PlainContext : GatedState {
   [[nodiscard]] bool committed(Page page) const {
     return page < kArenaPages && routes.committed(extent_of(page));
   }
-  // Whether it may be read, and so have a frame.
-  [[nodiscard]] bool in_use(Page page) const {
+  [[nodiscard]] bool has_room_or_mark(Page page) const {
     return committed(page) || (page < kArenaPages && channel.on_touch.test(extent_of(page)));
+  }
+  // Whether it may be read, and so be given a frame.
+  [[nodiscard]] bool in_use(Page page) const {
+    return has_room_or_mark(page) && !table.unrecovered.contains(extent_of(page));
   }
   // Whether the page may be mapped writable, or lose its protection, before a thread is seen to write it.
   [[nodiscard]] bool may_dirty(Page page) const { return is_writable(page) && committed(page); }

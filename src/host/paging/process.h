@@ -102,7 +102,12 @@ class Surroundings {
   [[nodiscard]] virtual bool has_ends_to_tend() const { return false; }
   // As the kernel counts them, with its copies on write.
   [[nodiscard]] virtual uint64_t page_faults() const { return 0; }
-  // For each of these pages, which rise. This one may block, as a call on the address space may.
+  // What is mapped there, in runs that each lie in one extent. Nothing if the process cannot be examined.
+  // This and the next may block, as a call on the address space may.
+  [[nodiscard]] virtual std::optional<std::vector<ResidentRun>> resident(PageRange /*pages*/) {
+    return std::vector<ResidentRun>();
+  }
+  // For each of these pages, which rise.
   [[nodiscard]] virtual std::vector<PhysicalPage> memory_of(std::span<const Page> pages) const {
     return std::vector<PhysicalPage>(pages.size());
   }

@@ -31,44 +31,64 @@ struct ExtentMap::Sets {
 ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet)
     : record_(record), fleet_(fleet), sets_(new Sets{.groups = fleet.groups_for(record)}) {
   refresh();
-  std::vector<CopyRef> restored;
-  for (Extent extent = 0; extent < kArenaExtents; ++extent) {
-    if (!record.groups_used[extent / kGroupExtents]) {
-      extent += kGroupExtents - 1;
-      continue;
-    }
-    ExtentRecord& stored = record.extents[extent];
-    if (!stored.committed) {
-      for (auto& copy : stored.copies) copy = CopyRef{};  // The fleet will find and free them.
-      continue;
-    }
-    sets_->open.insert(sets_->open.end(), extent);
-    routes_.set_committed(extent, true);
-    for (size_t slot = 0; slot < kMaxCopies; ++slot) {
-      const CopyRef copy = stored.copies[slot];
-      if (copy.id == 0) continue;
-      if (view()[copy.donor].gone()) {
-        stored.copies[slot] = CopyRef{};
-        continue;
-      }
-      states()[extent].copies[slot] = {
-          .ref = copy, .granted = true, .complete = false, .doubted = stored.written, .all_unread = true};
-      if (stored.written && ((stored.suspect_copies >> slot & 1) != 0 || view()[copy.donor].forged))
-        suspect_forgery(extent, copy.id);
-      restored.push_back(copy);
-    }
-    note_change(extent);
+  restore_before(0);
+}
+
+void ExtentMap::restore(Extent extent) {
+  if (extent < restored_before_ || !record_.groups_used[extent / kGroupExtents] || committed(extent)) return;
+  ExtentRecord& stored = record_.extents[extent];
+  if (!stored.committed) {
+    for (auto& copy : stored.copies) copy = CopyRef{};  // The fleet will find and free them.
+    return;
   }
-  fleet.copies.restore(restored);
-  sets_->groups.restore(sets_->open);
-  if (!sets_->open.empty()) fleet.copies.enrol(first_ticket());
+  if (sets_->open.empty()) fleet_.copies.enrol(first_ticket());
+  sets_->open.insert(sets_->open.end(), extent);
+  routes_.set_committed(extent, true);
+  for (size_t slot = 0; slot < kMaxCopies; ++slot) {
+    const CopyRef copy = stored.copies[slot];
+    if (copy.id == 0) continue;
+    FARFENCE_CHECK(copy.donor < view().size());
+    if (view()[copy.donor].gone()) {
+      stored.copies[slot] = CopyRef{};
+      continue;
+    }
+    states()[extent].copies[slot] = {
+        .ref = copy, .granted = true, .complete = false, .doubted = stored.written, .all_unread = true};
+    if (stored.written && ((stored.suspect_copies >> slot & 1) != 0 || view()[copy.donor].forged))
+      suspect_forgery(extent, copy.id);
+  }
+  note_change(extent);
+}
+
+// Only this tells the fleet and the groups, so that a fault does not wait for their lock.
+void ExtentMap::restore_before(Extent end) {
+  if (is_restored()) return;
+  std::vector<CopyRef> restored;
+  while (!is_restored()) {
+    const Extent extent = restored_before_;
+    if (!record_.groups_used[extent / kGroupExtents]) {
+      restored_before_ += kGroupExtents - (extent % kGroupExtents);
+      continue;
+    }
+    if (extent >= end) break;
+    restore(extent);
+    for (const CopyRef copy : record_.extents[extent].copies) {
+      if (copy.id != 0) restored.push_back(copy);
+    }
+    ++restored_before_;
+  }
+  fleet_.copies.restore(restored);
+  if (is_restored()) sets_->groups.restore(sets_->open);
 }
 
 ExtentMap::~ExtentMap() = default;
 
 ProcessGroups& ExtentMap::groups() { return sets_->groups; }
 
-const absl::btree_set<Extent>& ExtentMap::open_extents() const { return sets_->open; }
+const absl::btree_set<Extent>& ExtentMap::open_extents() const {
+  FARFENCE_CHECK(is_restored());
+  return sets_->open;
+}
 
 bool ExtentMap::refresh() {
   const bool changed = take_view() || donors_.has_walks();
@@ -122,6 +142,7 @@ void ExtentMap::doubt(Extent extent, wire::CopyId id) {
 
 void ExtentMap::take_strays(const std::vector<Stray>& strays) {
   for (const auto& [extent, copy] : strays) {
+    restore(extent);
     if (committed(extent)) {
       sets_->spares.emplace(extent, copy);
       agenda_.note_stray(extent);
@@ -277,6 +298,7 @@ size_t ExtentMap::complete_domains(Extent extent) const {
 }
 
 void ExtentMap::enter(Extent extent, const Copy& copy) {
+  FARFENCE_CHECK(is_restored());
   const size_t slot = slot_of(extent, 0);
   record_.extents[extent].copies.at(slot) = copy.ref;
   states()[extent].copies[slot] = copy;
@@ -294,7 +316,7 @@ CopyRef ExtentMap::vacate(Extent extent, wire::CopyId id) {
   const CopyRef copy = record_.extents[extent].copies.at(slot).exchange({});
   set_forgery(extent, slot, Forgery::none);
   states()[extent].copies[slot] = {};
-  sets_->groups.count_copy(extent, copy.donor, -1);
+  if (is_restored()) sets_->groups.count_copy(extent, copy.donor, -1);
   sets_->unread.erase({extent, id});
   rely_on_all(extent);
   note_change(extent);

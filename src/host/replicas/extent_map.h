@@ -26,10 +26,17 @@ struct Stray;
 // copy is *unread* if that may be so, until the host has read it there. No other copy is freed meanwhile.
 class ExtentMap {
  public:
-  // Takes over the copies in the record. None is complete until it has been audited.
   ExtentMap(PartitionRecord& record, Fleet& fleet);
   ExtentMap(const ExtentMap&) = delete;
   ~ExtentMap();
+
+  // These take over the copies in the record, of which none is complete until it has been audited. Until then
+  // an extent passes for closed. No copy may be added before all are restored.
+  void restore(Extent extent);
+  void restore_before(Extent end);
+  void restore_all() { restore_before(kArenaExtents); }
+  [[nodiscard]] Extent restored_before() const { return restored_before_; }
+  [[nodiscard]] bool is_restored() const { return restored_before_ == kArenaExtents; }
 
   // Catches up with the fleet. Returns whether anything changed. Faults may wait meanwhile, so each call
   // brings only some extents in line with the view. But no copy that the view casts doubt on passes for
@@ -52,7 +59,7 @@ class ExtentMap {
   [[nodiscard]] uint64_t first_ticket() const { return record_.first_ticket(); }
 
   // An extent is open from its first grant, and committed once a whole call has succeeded.
-  [[nodiscard]] const absl::btree_set<Extent>& open_extents() const;
+  [[nodiscard]] const absl::btree_set<Extent>& open_extents() const;  // Once all are restored.
   [[nodiscard]] bool committed(Extent extent) const { return routes_.committed(extent); }
   [[nodiscard]] bool written(Extent extent) const { return record_.extents[extent].written; }
   void open(Extent extent);
@@ -148,6 +155,7 @@ class ExtentMap {
   Mapping states_ = Mapping::zeroed(sizeof(State) * kArenaExtents);
   const std::unique_ptr<Sets> sets_;
   ExtentTally tally_{*this, fleet_};
+  Extent restored_before_ = 0;
   uint64_t revision_ = 0;
   uint64_t last_setback_ = 0;
 };

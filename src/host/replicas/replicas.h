@@ -16,6 +16,7 @@ struct Replicas {
 
   // For a process that has ended. A daemon that merely stops must leave the copies alone.
   void release_all() {
+    map.restore_all();
     while (!map.open_extents().empty()) map.close(*map.open_extents().begin());
   }
 

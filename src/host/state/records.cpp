@@ -8,14 +8,14 @@
 
 namespace farfence::host {
 
-bool is_newer(const PartitionRecord& record, const HostRecord& host) {
+bool names_unknown_donor(const PartitionRecord& record, const HostRecord& host) {
   for (Extent extent = 0; extent < kArenaExtents; ++extent) {
     if (!record.groups_used[extent / kGroupExtents]) continue;
     for (const CopyRef copy : record.extents[extent].copies) {
       if (copy.id != 0 && copy.donor >= host.donor_count) return true;
     }
   }
-  return record.latest_version > host.last_version;
+  return false;
 }
 
 bool back_extents(PartitionRecord& record, std::span<const Extent> ascending) {

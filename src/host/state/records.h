@@ -68,6 +68,8 @@ struct HostRecord {
   std::atomic<Duration> date_lead;   // Retired.
   std::atomic<uint32_t> donor_count;
   std::atomic<uint64_t> configured_copies;  // The room on donors that configured reservations hold.
+  // What `changed_at` was when a daemon last found that the records fit this one, and had no holes.
+  std::atomic<Duration> examined_at;
   alignas(kPageBytes) std::array<DonorRecord, kMaxDonors> donors;
   // The file's ctime when a daemon last took up the book. A daemon's own stores leave that as it is.
   std::atomic<Duration> changed_at;
@@ -142,8 +144,7 @@ struct PartitionRecord {
   }
 };
 
-// Whether it names a version or a donor that the host's record lacks.
-bool is_newer(const PartitionRecord& record, const HostRecord& host);
+bool names_unknown_donor(const PartitionRecord& record, const HostRecord& host);
 // False if the file system is full.
 [[nodiscard]] bool back_extents(PartitionRecord& record, std::span<const Extent> ascending);
 // A daemon that dies must unmap its records before the next can start, which takes a second for every 4 TiB.

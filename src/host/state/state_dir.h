@@ -46,6 +46,12 @@ class StateDir {
   [[nodiscard]] std::string channel_prefix() const { return succession_.channel_prefix; }
   [[nodiscard]] const Remains& remains() const { return remains_; }
 
+  // By anything but a daemon, such as a move or a backup, since one last examined every record.
+  [[nodiscard]] bool may_have_been_changed() const {
+    return host().examined_at.load() != host().changed_at.load();
+  }
+  void note_examination() const { host().examined_at = host().changed_at.load(); }
+
   // The daemon's last act. The directory may then be moved to another file system.
   void note_stop() const { std::atomic_ref(host().custody.inode) = 0; }
   // In its place. Later daemons then take the state for what it is: a copy that was made in use.

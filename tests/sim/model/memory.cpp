@@ -40,10 +40,10 @@ void Memory::inherit(const Memory& parent) {
   for (Frame& frame : frames_) frame.pinned = false;
 }
 
-std::vector<host::ResidentRun> Memory::resident() const {
+std::vector<host::ResidentRun> Memory::resident(PageRange pages) const {
   std::vector<host::ResidentRun> runs;
-  for (Page page = 0; page < kPages; ++page) {
-    if (frames_[page].mapped()) host::append_resident(runs, page, frames_[page].state == State::writable);
+  for (Page page = pages.first; page < std::min(pages.end(), kPages); ++page) {
+    if (frames_[page].mapped()) runs.push_back({{page, 1}, frames_[page].state == State::writable});
   }
   return runs;
 }

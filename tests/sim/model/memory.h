@@ -45,7 +45,7 @@ class Memory final : public host::AddressSpace {
 
   // For the daemon.
   std::vector<host::Fault> read_faults() { return std::exchange(unread_, {}); }
-  [[nodiscard]] std::vector<host::ResidentRun> resident() const;
+  [[nodiscard]] std::vector<host::ResidentRun> resident(PageRange pages) const;  // Page by page.
   Installed install(PageRange pages, const std::byte* contents, bool writable) override;
   bool unprotect(PageRange pages) override;
   bool protect(PageRange pages) override;

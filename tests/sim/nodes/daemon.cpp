@@ -25,12 +25,14 @@ Daemon::Daemon(Stage& shared, HostState& state)
              .random_seed = stage.dice.next(),
              .scatters_up_to = stage.group_extents == 0 ? SIZE_MAX : 0,
              .group_extents = std::max<size_t>(stage.group_extents, 1),
+             .restoring = true,
              .wake = [this] { fleet_thread_.wake(); }}),
       cache_(host::Cache::create({.bytes = kCacheBytes}).value()),
       fleet_thread_(stage.schedule, stage.dice, [this] { return run_step([this] { return keep_fleet(); }); }),
       fleet_port_(stage.network, host.id, fleet_thread_, [this] { checkpoint(false); }),
       cache_thread_(stage.schedule, stage.dice,
-                    [this] { return run_step([this] { return cache_->tick(now()); }); }) {
+                    [this] { return run_step([this] { return cache_->tick(now()); }); }),
+      rebuilder_(stage.schedule, stage.dice, [this] { return run_step([this] { return rebuild(); }); }) {
   for (const auto& process : host.processes) {
     require(open_run(process->run) != nullptr, "reservation: {} loses it at a restart", process->name);
   }
@@ -43,6 +45,7 @@ Daemon::Daemon(Stage& shared, HostState& state)
   cache_->finish_restoring();
   fleet_thread_.wake();
   cache_thread_.wake();
+  rebuilder_.wake();
 }
 
 Daemon::~Daemon() = default;
@@ -85,7 +88,8 @@ bool Daemon::attach(Process& process) {
 
 void Daemon::resume(Process& process, Run& run, bool taking_over) {
   auto replicas = std::make_unique<host::Replicas>(std::move(process.record_file), Fd(), fleet);
-  services_.emplace_back(*this, process, run, std::move(replicas), process.memory.resident(), taking_over);
+  services_.emplace_back(*this, process, run, std::move(replicas), std::span<host::ResidentRun>(),
+                         taking_over);
 }
 
 void Daemon::adopt(std::unique_ptr<Process> child, host::Inheritance inheritance) {
@@ -119,6 +123,23 @@ Instant Daemon::keep_fleet() {
     for (Service& service : services_) service.wake_for_upkeep();
   }
   return due;
+}
+
+// So slowly that faults, calls, donors' deaths and its own fall into every stage.
+Instant Daemon::rebuild() {
+  const auto is_restored = [](const Service& service) { return service.process().map->is_restored(); };
+  if (restoring_ && std::ranges::all_of(services_, is_restored)) {
+    restoring_ = false;
+    fleet.finish_restoring();
+  }
+  std::vector<host::Partition*> left;
+  for (const Service& service : services_) {
+    if (!service.partition().is_rebuilt()) left.push_back(&service.partition());
+  }
+  if (left.empty()) return kNever;
+  host::Partition& partition = *left[stage.dice.below(left.size())];
+  stage.dice.chance(0.2) ? partition.restore_more_copies() : partition.rebuild_more();
+  return now() + stage.draw(10us, 5ms);
 }
 
 Instant Daemon::run_step(const std::function<Instant()>& step) {

@@ -66,6 +66,7 @@ class Daemon {
   Run* open_run(const std::shared_ptr<channel::RunSpec>& spec);
   void resume(Process& process, Run& run, bool taking_over);
   Instant keep_fleet();
+  Instant rebuild();
 
   std::unique_ptr<host::Cache> cache_;
   std::list<Run> runs_;
@@ -73,6 +74,8 @@ class Daemon {
   Port fleet_port_;
   uint64_t announced_revision_ = 0;
   Actor cache_thread_;
+  Actor rebuilder_;
+  bool restoring_ = true;
   std::optional<uint32_t> calls_left_;
   int steps_under_way_ = 0;
   std::list<Service> services_;
@@ -87,6 +90,7 @@ class Service final : private host::AddressSpace, private host::Surroundings, pr
 
   void wake_for_upkeep() override { pooled_.wake_for_upkeep(); }
   void release_copies();
+  [[nodiscard]] host::Partition& partition() const { return *partition_; }
 
   [[nodiscard]] Process& process() const { return process_; }
   [[nodiscard]] const Daemon::Run& run() const { return run_; }
@@ -110,6 +114,7 @@ class Service final : private host::AddressSpace, private host::Surroundings, pr
   bool poison(Page page) override;
   void wake(PageRange pages) override;
 
+  std::optional<std::vector<host::ResidentRun>> resident(PageRange pages) override;
   void wake_for_faults() override { pooled_.wake_for_faults(); }
   void ring_evictor() override;
   void wake_caller() override;

@@ -1,3 +1,4 @@
+#include "host/paging/partition/leftovers.h"
 #include "sim/model/evictor.h"
 #include "sim/model/program.h"
 #include "sim/nodes/daemon.h"
@@ -17,9 +18,15 @@ Service::Service(Daemon& daemon, Process& process, Daemon::Run& run, std::unique
           host::PartitionParts{daemon.fleet, daemon.link, run.terms, *replicas_, process.channel(), *this,
                                *this, *membership_.frames, *membership_.policy,
                                // Arenas are small here, so half of them take a step for each extent.
-                               host::Budget(daemon.stage.dice.next() % 2 == 0 ? 1 : host::Budget::kUsual)},
-          resident, taking_over, daemon.now())) {
-  if (taking_over) membership_.frames->take_over();
+                               host::Budget(daemon.stage.dice.next() % 2 == 0 ? 1 : host::Budget::kUsual)})) {
+  if (taking_over) {
+    auto leftovers = host::Leftovers::in(process.channel(), kPages);
+    std::ignore = leftovers.complete([&](PageRange pages) { return process.memory.resident(pages); });
+    partition_->take_over(leftovers, daemon.now());
+    membership_.frames->take_over();
+  } else {
+    partition_->start(resident, daemon.now());
+  }
   process.record = &replicas_->record;
   process.map = &replicas_->map;
   process.bells = {.on_fault = [this] { daemon_.workers.signal(*pool_for_faults_, pooled_.number()); },
@@ -117,6 +124,13 @@ bool Service::poison(Page page) { return process_.memory.poison(page); }
 void Service::wake(PageRange pages) {
   daemon_.checkpoint(true);
   process_.memory.wake(pages);
+}
+
+// The list may be old by the time that it is used.
+std::optional<std::vector<host::ResidentRun>> Service::resident(PageRange pages) {
+  std::vector<host::ResidentRun> runs = process_.memory.resident(pages);
+  daemon_.checkpoint(partition_->is_locked());
+  return runs;
 }
 
 void Service::ring_evictor() {

@@ -97,7 +97,7 @@ class Trial {
   }
   // Whether this is all that is mapped.
   [[nodiscard]] bool holds(ResidentRun expected) const {
-    const auto runs = space_.resident(getpid(), {0});
+    const auto runs = space_.resident(getpid(), {0, kExtentPages});
     if (!runs || runs->size() != expected.pages.count) return false;
     return runs->empty() || (runs->front().pages.first == expected.pages.first &&
                              runs->front().pages.count == 1 && runs->front().dirty == expected.dirty);

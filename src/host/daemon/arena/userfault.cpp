@@ -188,21 +188,20 @@ bool Userfault::list_swapped(const Fd& pagemap, PageRange pages, std::vector<Res
   if (!read_pagemap(pagemap, address_of(pages.first), entries)) return false;
   for (uint32_t index = 0; index < pages.count; ++index) {
     if (is_mapped(entries[index]))
-      append_resident(runs, pages.first + index, (entries[index] & kPagemapProtected) == 0);
+      runs.push_back({.pages = {pages.first + index, 1}, .dirty = (entries[index] & kPagemapProtected) == 0});
   }
   return true;
 }
 
 // A search looks only at page tables, while a read of the page map takes a cache miss for each page.
-Result<std::vector<ResidentRun>> Userfault::resident(int tid, const absl::btree_set<Extent>& extents) const {
+Result<std::vector<ResidentRun>> Userfault::resident(int tid, PageRange pages) const {
   const Fd pagemap = open_pagemap(tid);
   std::vector<ResidentRun> runs;
   std::array<kernel::PageRegion, 256> found{};
   const auto page_at = [&](uint64_t address) { return static_cast<Page>((address - arena_) / kPageBytes); };
-  const Page end = extents.empty() ? 0 : first_page_of(*extents.rbegin() + 1);
-  for (Page next = 0; next < end;) {
+  for (Page next = pages.first; next < pages.end();) {
     kernel::PagemapScan scan{.start = address_of(next),
-                             .end = address_of(end),
+                             .end = address_of(pages.end()),
                              .regions = found.data(),
                              .region_count = found.size(),
                              .any_of = kernel::kPageIsPresent | kernel::kPageIsSwapped,
@@ -212,7 +211,6 @@ Result<std::vector<ResidentRun>> Userfault::resident(int tid, const absl::btree_
     for (const auto& [from, to, kinds] : std::span(found).first(count)) {
       for (Page page = page_at(from); page < page_at(to); page = next) {
         next = std::min(page_at(to), first_page_of(extent_of(page) + 1));
-        if (!extents.contains(extent_of(page))) continue;
         if ((kinds & kernel::kPageIsPresent) != 0) {
           runs.push_back({.pages = {page, next - page}, .dirty = (kinds & kPageIsUnprotected) != 0});
         } else if (!list_swapped(pagemap, {page, next - page}, runs)) {

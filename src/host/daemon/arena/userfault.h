@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <functional>
@@ -72,9 +71,9 @@ class Userfault final : public AddressSpace {
   // Until the last thread has left the address space, closing the descriptor would show it zeros.
   [[nodiscard]] bool address_space_lives() const;
   [[nodiscard]] bool is_poisoned_in(int pid, Page page) const;
-  // What the kernel has mapped in these extents. It takes no time for what has no page table.
-  [[nodiscard]] Result<std::vector<ResidentRun>> resident(int tid,
-                                                          const absl::btree_set<Extent>& extents) const;
+  // What the kernel has mapped there, in runs that each lie in one extent. It takes no time for what has no
+  // page table.
+  [[nodiscard]] Result<std::vector<ResidentRun>> resident(int tid, PageRange pages) const;
 
   Installed install(PageRange pages, const std::byte* contents, bool writable) override;
   bool unprotect(PageRange pages) override;

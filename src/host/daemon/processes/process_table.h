@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <functional>
+#include <future>
 #include <map>
 
 #include "host/daemon/premade.h"
@@ -10,6 +11,7 @@
 #include "host/daemon/processes/recorded_runs.h"
 #include "host/daemon/processes/served_process.h"
 #include "host/daemon/processes/tender.h"
+#include "host/paging/partition/leftovers.h"
 #include "host/state/state_dir.h"
 
 namespace farfence::host {
@@ -23,7 +25,7 @@ class ProcessTable final : public Processes, private Nursery {
 
   // Takes over the runs and processes that the last daemon served, and tells of each process just before it
   // runs again, from any thread. It fails only for what would keep it from serving any. A process that is
-  // stuck is listed from then on, and served once it can be.
+  // stuck is listed from then on, and served once it can be. Faults are served long before it returns.
   Result<> restore(std::vector<RecordedRun> recorded,
                    const std::function<void(int pid, const std::shared_ptr<Run>&)>& before_taking_over);
 
@@ -71,6 +73,9 @@ class ProcessTable final : public Processes, private Nursery {
     RecordFile record;
     Task evictor;
     std::shared_ptr<Run> run;
+    std::shared_ptr<ServedProcess> process;                  // Once it is taken over, unless it is given up.
+    std::shared_future<std::optional<Leftovers>> leftovers;  // Empty if it has ended.
+    bool is_stuck = false;
 
     [[nodiscard]] const PartitionRecord& partition() const { return *record.mapping.as<PartitionRecord>(); }
   };
@@ -81,10 +86,12 @@ class ProcessTable final : public Processes, private Nursery {
   [[nodiscard]] bool is_stopping() const override { return stopping_; }
 
   Result<std::unique_ptr<Replicas>> new_replicas() const;
-  Result<std::vector<Survivor>> find_survivors();
+  Result<std::vector<Survivor>> find_survivors(std::vector<RecordFile>& ended);
   Result<> reopen_runs(std::vector<RecordedRun> recorded, std::span<Survivor> survivors);
-  // Returns the step from which it is served. That is empty if it has been given up.
-  Result<std::function<void()>> take_over(Survivor survivor, const std::function<void()>& before_joining);
+  Result<> serve_again(std::span<Survivor> survivors,
+                       const std::function<void(int pid, const std::shared_ptr<Run>&)>& before_taking_over);
+  Result<> take_over(Survivor& survivor, const std::function<void()>& before_joining);
+  static void rebuild(const Survivor& survivor);
   void bury(Replicas& replicas) const;
   Result<> hold_run(Task process, std::shared_ptr<Run> run);
   Result<> watch(Watched watched);

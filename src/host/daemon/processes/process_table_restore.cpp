@@ -39,49 +39,44 @@ bool fill_holes(const RecordFile& stored) {
   return true;
 }
 
-absl::btree_set<Extent> extents_in_use(const ExtentMap& map, const channel::Channel& channel) {
-  absl::btree_set<Extent> extents = map.open_extents();
-  for (Extent at = 0; (at = channel.on_touch.find(true, at, kArenaExtents)) < kArenaExtents; ++at)
-    extents.insert(at);
-  return extents;
-}
-
-// Empty if the process has ended.
-using Residents = std::optional<std::vector<ResidentRun>>;
-
-// Waits for as long as the process is stuck, or cannot be examined.
-Residents list_residents(const ClientRecord& client, const Userfault& arena,
-                         const absl::btree_set<Extent>& extents, const Remains& remains) {
+// Waits for as long as the process is stuck, or cannot be examined. Nothing if it has ended.
+std::optional<Leftovers> complete(Leftovers leftovers, const ClientRecord& client, const Userfault& arena,
+                                  const Remains& remains) {
   channel::for_each_stripe(arena.stripes(), [&](Stripe stripe) { remains.await_calls_on(arena.fd(stripe)); });
   for (bool is_first_try = true;; is_first_try = false, std::this_thread::sleep_for(1s)) {
-    auto resident = arena.resident(client.evictor_tid, extents);
+    std::string error;
+    const bool is_complete = leftovers.complete([&](PageRange pages) {
+      auto runs = arena.resident(client.evictor_tid, pages);
+      if (!runs) error = runs.error();
+      return runs ? std::optional(std::move(*runs)) : std::nullopt;
+    });
     const auto evictor = Task::find_evictor(client);
     if (evictor && (!*evictor || (*evictor)->is_ending())) return std::nullopt;
-    if (evictor && resident) return std::move(*resident);
+    if (evictor && is_complete) return leftovers;
     if (is_first_try)
-      spdlog::error("cannot take over process {} yet: {}", client.pid,
-                    resident ? evictor.error() : resident.error());
+      spdlog::error("cannot take over process {} yet: {}", client.pid, is_complete ? evictor.error() : error);
   }
 }
 
 // Is ready on return, unless that takes a long wait.
-std::shared_future<Residents> begin_listing(std::function<Residents()> list) {
+template <typename Work>
+auto begin_on_the_side(Work work) {
   constexpr Duration kPatience = 200ms;
-  const auto listing = std::make_shared<std::packaged_task<Residents()>>(std::move(list));
-  std::shared_future<Residents> residents = listing->get_future();
-  SideThread([listing] { (*listing)(); }).await_end(kPatience);
-  return residents;
+  const auto task = std::make_shared<std::packaged_task<std::invoke_result_t<Work>()>>(std::move(work));
+  auto outcome = task->get_future().share();
+  SideThread([task] { (*task)(); }).await_end(kPatience);
+  return outcome;
 }
 
 // Begins the tasks in order.
-void run_side_by_side(size_t count, const std::function<void(size_t)>& task) {
+void run_side_by_side(size_t count, size_t threads, const std::function<void(size_t)>& task) {
   std::atomic<size_t> next = 0;
   const auto work = [&] {
     for (size_t index = next++; index < count; index = next++) task(index);
   };
   std::vector<std::jthread> helpers;
   try {
-    while (helpers.size() + 1 < std::min<size_t>(count, usable_cores()) && next < count) {
+    while (helpers.size() + 1 < std::min(count, threads) && next < count) {
       require_room_for_thread();
       helpers.emplace_back([&] {
         if (begin_thread("restorer")) work();
@@ -98,39 +93,21 @@ void run_side_by_side(size_t count, const std::function<void(size_t)>& task) {
 Result<> ProcessTable::restore(
     std::vector<RecordedRun> recorded,
     const std::function<void(int, const std::shared_ptr<Run>&)>& before_taking_over) {
-  auto survivors = find_survivors();
+  std::vector<RecordFile> ended;
+  auto survivors = find_survivors(ended);
   FARFENCE_TRY(survivors);
   skip_numbers_in_doubt(state_.host());
   // Every reservation is opened before any partition starts to take free frames.
   FARFENCE_TRY(reopen_runs(std::move(recorded), *survivors));
-  // Each is served as soon as it is taken over, so services go first, and the quickest of them. An owner
-  // must join before its relatives.
-  std::ranges::sort(*survivors, {}, [](const Survivor& survivor) {
-    const PartitionRecord& record = survivor.partition();
-    return std::tuple(!survivor.run->terms.latency_class, !record.member.owns_reservation,
-                      std::count(record.groups_used.begin(), record.groups_used.end(), true));
-  });
-  std::vector<std::promise<void>> joined(survivors->size());
-  std::vector<std::future<void>> relative_joined;
-  std::map<const Run*, std::future<void>> latest;
-  for (size_t index = 0; index < joined.size(); ++index)
-    relative_joined.push_back(
-        std::exchange(latest[(*survivors)[index].run.get()], joined[index].get_future()));
-  std::vector<Result<>> outcomes(joined.size());
-  run_side_by_side(joined.size(), [&](size_t index) {
-    Survivor& survivor = (*survivors)[index];
-    const int pid = survivor.partition().client.pid;
-    const std::shared_ptr<Run> run = survivor.run;
-    const auto begin = take_over(std::move(survivor), [&] {
-      if (relative_joined[index].valid()) relative_joined[index].wait();
-      before_taking_over(pid, run);  // Once it is served, it would take what its cgroup cannot hold.
-    });
-    if (relative_joined[index].valid()) relative_joined[index].wait();  // It may have been given up sooner.
-    joined[index].set_value();
-    if (!begin) outcomes[index] = fail("cannot take over process {}: {}", pid, begin.error());
-    if (begin && *begin) (*begin)();
-  });
-  for (const Result<>& outcome : outcomes) FARFENCE_TRY(outcome);
+  FARFENCE_TRY(serve_again(*survivors, before_taking_over));
+  state_.note_examination();
+  // The other cores are for the faults.
+  run_side_by_side(survivors->size(), usable_cores() / 2,
+                   [&](size_t index) { rebuild((*survivors)[index]); });
+  for (RecordFile& record : ended) {
+    Replicas replicas(std::move(record.mapping), std::move(record.file), services_.fleet);
+    bury(replicas);
+  }
   restoring_ = false;
   const auto serves = [this](uint64_t evictor_inode) {
     return std::ranges::any_of(list(), [&](const auto& process) {
@@ -141,7 +118,54 @@ Result<> ProcessTable::restore(
   return {};
 }
 
-Result<std::vector<ProcessTable::Survivor>> ProcessTable::find_survivors() {
+// Each is served as soon as it is taken over, so services go first, and the smallest of them. An owner must
+// join before its relatives.
+Result<> ProcessTable::serve_again(
+    std::span<Survivor> survivors,
+    const std::function<void(int, const std::shared_ptr<Run>&)>& before_taking_over) {
+  std::ranges::sort(survivors, {}, [](const Survivor& survivor) {
+    const PartitionRecord& record = survivor.partition();
+    return std::tuple(!survivor.run->terms.latency_class, !record.member.owns_reservation,
+                      record.stored_pages.load());
+  });
+  std::vector<std::promise<void>> joined(survivors.size());
+  std::vector<std::future<void>> relative_joined;
+  std::map<const Run*, std::future<void>> latest;
+  for (size_t index = 0; index < joined.size(); ++index)
+    relative_joined.push_back(std::exchange(latest[survivors[index].run.get()], joined[index].get_future()));
+  std::vector<Result<>> outcomes(joined.size());
+  run_side_by_side(joined.size(), usable_cores(), [&](size_t index) {
+    Survivor& survivor = survivors[index];
+    const int pid = survivor.partition().client.pid;
+    const Result<> outcome = take_over(survivor, [&] {
+      if (relative_joined[index].valid()) relative_joined[index].wait();
+      before_taking_over(pid, survivor.run);  // Once it is served, it would take what its cgroup cannot hold.
+    });
+    if (relative_joined[index].valid()) relative_joined[index].wait();  // It may have been given up sooner.
+    joined[index].set_value();
+    if (!outcome) outcomes[index] = fail("cannot take over process {}: {}", pid, outcome.error());
+    if (survivor.process && !survivor.is_stuck) survivor.process->take_over(*survivor.leftovers.get());
+  });
+  for (const Result<>& outcome : outcomes) FARFENCE_TRY(outcome);
+  return {};
+}
+
+// However long the process is stuck, the fleet knows its copies on return.
+void ProcessTable::rebuild(const Survivor& survivor) {
+  if (!survivor.process) return;
+  if (survivor.is_stuck) {
+    const SideThread meanwhile([process = survivor.process, leftovers = survivor.leftovers] {
+      if (!leftovers.get()) return;
+      process->take_over(*leftovers.get());
+      process->rebuild();
+    });
+  } else {
+    begin_on_the_side([process = survivor.process] { process->rebuild(); });
+  }
+  survivor.process->restore_copies();
+}
+
+Result<std::vector<ProcessTable::Survivor>> ProcessTable::find_survivors(std::vector<RecordFile>& ended) {
   auto records = state_.existing_records();
   FARFENCE_TRY(records);
   std::vector<Survivor> survivors;
@@ -150,11 +174,12 @@ Result<std::vector<ProcessTable::Survivor>> ProcessTable::find_survivors() {
     auto evictor = Task::find_evictor(client);
     if (!evictor) return fail("cannot take over process {}: {}", client.pid, evictor.error());
     if (!*evictor) {
-      Replicas replicas(std::move(record.mapping), std::move(record.file), services_.fleet);
-      bury(replicas);
+      ended.push_back(std::move(record));
       continue;
     }
-    if (is_newer(*record.mapping.as<PartitionRecord>(), state_.host())) {
+    const PartitionRecord& partition = *record.mapping.as<PartitionRecord>();
+    if (partition.latest_version > state_.host().last_version ||
+        (state_.may_have_been_changed() && names_unknown_donor(partition, state_.host()))) {
       return fail(
           "the host's file in state-dir is older than the page table of process {}; bring the right one "
           "back, or end the programs and remove that directory",
@@ -192,11 +217,12 @@ Result<> ProcessTable::reopen_runs(std::vector<RecordedRun> recorded, std::span<
   return {};
 }
 
-Result<std::function<void()>> ProcessTable::take_over(Survivor survivor,
-                                                      const std::function<void()>& before_joining) try {
-  auto& [record, evictor, run] = survivor;
+Result<> ProcessTable::take_over(Survivor& survivor, const std::function<void()>& before_joining) try {
+  RecordFile& record = survivor.record;
+  Task& evictor = survivor.evictor;
   const ClientRecord client = survivor.partition().client;
-  if (!fill_holes(record)) return fail_errno("state-dir cannot hold its page table");
+  if (state_.may_have_been_changed() && !fill_holes(record))
+    return fail_errno("state-dir cannot hold its page table");
   auto retaken = retake(evictor, client.ready);
   FARFENCE_TRY(retaken);
   auto replicas =
@@ -214,50 +240,42 @@ Result<std::function<void()>> ProcessTable::take_over(Survivor survivor,
       send_signal(evictor.pidfd, SIGKILL);
     }
     bury(*replicas);
-    return nullptr;
+    return {};
   }
 
   auto arena = std::move((*retaken)->arena);
-  const channel::Channel& channel = (*retaken)->link.channel();
-  const auto extents = extents_in_use(replicas->map, channel);
-  const auto residents = begin_listing([client, arena, extents, &remains = state_.remains()] {
-    return list_residents(client, *arena, extents, remains);
+  const uint64_t kib_of_memory = number_in(fmt::format("/proc/{}/status", evictor.tid), "RssAnon:");
+  const Leftovers first_look =
+      Leftovers::in((*retaken)->link.channel(), (kib_of_memory / (kPageBytes >> 10)) + channel::kOutboxSlots);
+  survivor.leftovers = begin_on_the_side([first_look, client, arena, &remains = state_.remains()] {
+    return complete(first_look, client, *arena, remains);
   });
-  const bool is_stuck = residents.wait_for(0s) != std::future_status::ready;
+  survivor.is_stuck = survivor.leftovers.wait_for(0s) != std::future_status::ready;
   auto task = Task::process(client.pid);
-  if (evictor.is_ending() || (!is_stuck && !residents.get())) {
+  if (evictor.is_ending() || (!survivor.is_stuck && !survivor.leftovers.get())) {
     bury(*replicas);
-    return nullptr;
+    return {};
   }
   FARFENCE_TRY(task);
   before_joining();
-  const uint64_t last_count = std::min<uint64_t>(
-      channel.statistics.resident_pages,
-      number_in(fmt::format("/proc/{}/status", evictor.tid), "RssAnon:") / (kPageBytes >> 10));
-  auto process =
-      ServedProcess::make(services_, {.run = std::move(run),
-                                      .replicas = std::move(replicas),
-                                      .arena = std::move(arena),
-                                      .link = std::move((*retaken)->link),
-                                      .resident = is_stuck ? std::vector<ResidentRun>() : *residents.get(),
-                                      .pid = client.pid,
-                                      .taking_over = true,
-                                      .unlisted_pages = is_stuck ? last_count : 0});
+  auto process = ServedProcess::make(
+      services_, {.run = survivor.run,
+                  .replicas = std::move(replicas),
+                  .arena = std::move(arena),
+                  .link = std::move((*retaken)->link),
+                  .pid = client.pid,
+                  .taking_over = true,
+                  .frames_taken_over = (survivor.is_stuck ? first_look : *survivor.leftovers.get()).frames});
   FARFENCE_TRY(process);
   (*process)->set_process(client.pid, std::move(task->pidfd));
   FARFENCE_TRY(watch({.pidfd = std::move(evictor.pidfd), .process = *process}));
-  if (!is_stuck) return [served = *process] { served->begin(); };
-  spdlog::warn("process {} cannot be examined, and waits until it can", client.pid);
-  return [served = *process, residents] {
-    const SideThread meanwhile([served, residents] {
-      if (residents.get()) served->begin(*residents.get());
-    });
-  };
+  if (survivor.is_stuck) spdlog::warn("process {} cannot be examined, and waits until it can", client.pid);
+  survivor.process = std::move(*process);
+  return {};
 } catch (const std::bad_alloc&) {
   return fail("{}", kOutOfMappings);
 }
 
-// Its room is given back now, since programs that are served meanwhile may need it.
 void ProcessTable::bury(Replicas& replicas) const {
   replicas.release_all();
   state_.remove_record(replicas.record.client);

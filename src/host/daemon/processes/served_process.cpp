@@ -30,10 +30,10 @@ Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, 
 Result<std::shared_ptr<ServedProcess>> ServedProcess::make(HostServices& host, Origin origin) try {
   std::shared_ptr<ServedProcess> self(new ServedProcess(host, std::move(origin)));
   Origin& from = self->origin_;
-  uint64_t mapped = from.unlisted_pages;
+  uint64_t mapped = from.frames_taken_over;
   for (const ResidentRun& run : from.resident) mapped += run.pages.count;
-  uint64_t inherited = mapped;
-  for (const auto& page : from.link.channel().outbox_pages) inherited += page != 0 ? 1 : 0;
+  const auto in_outbox = std::ranges::count_if(from.link.channel().outbox_pages, std::identity());
+  const uint64_t inherited = from.taking_over ? mapped : mapped + in_outbox;
   ServedProcess* const process = self.get();
   self->membership_ = from.run->cache->join(
       from.pid, inherited, from.replicas->record.member, [process] { process->wake_for_upkeep(); },
@@ -60,7 +60,26 @@ Result<std::shared_ptr<ServedProcess>> ServedProcess::make(HostServices& host, O
 }
 
 void ServedProcess::begin() {
-  partition_->start(std::exchange(origin_.resident, {}), origin_.taking_over, clock_now());
+  partition_->start(std::exchange(origin_.resident, {}), clock_now());
+  join_pools();
+}
+
+void ServedProcess::take_over(const Leftovers& leftovers) {
+  partition_->take_over(leftovers, clock_now());
+  join_pools();
+}
+
+void ServedProcess::rebuild() {
+  while (!partition_->is_rebuilt() && !pidfd_.readable() && !ended_) {
+    if (!partition_->rebuild_more()) std::this_thread::sleep_for(100ms);
+  }
+}
+
+void ServedProcess::restore_copies() {
+  while (partition_->restore_more_copies()) continue;
+}
+
+void ServedProcess::join_pools() {
   set_watched(false);  // The last daemon may have left it otherwise.
   pooled_.start(*partition_, *this);
 }
@@ -73,6 +92,7 @@ ServedProcess::~ServedProcess() {
   host_.threads.stop_listening(origin_.link.doorbell.get());
   give_up_early_child();
   if (!ended_) return;
+  origin_.replicas->map.restore_all();
   // With no extent, zeros are right. That spares a process that failed to attach, and may try again.
   if (!origin_.replicas->map.open_extents().empty()) host_.unserved.add(origin_.arena, pid_);
   origin_.replicas->release_all();
@@ -92,6 +112,11 @@ void ServedProcess::free_outbox_memory(uint32_t first_slot, uint32_t slots) {
 }
 
 uint64_t ServedProcess::page_faults() const { return faults_completed(fmt::format("/proc/{}", pid_.load())); }
+
+std::optional<std::vector<ResidentRun>> ServedProcess::resident(PageRange pages) {
+  auto runs = origin_.arena->resident(origin_.replicas->record.client.evictor_tid, pages);
+  return runs ? std::optional(std::move(*runs)) : std::nullopt;
+}
 
 std::vector<PhysicalPage> ServedProcess::memory_of(std::span<const Page> pages) const {
   return memory_in(origin_.replicas->record.client.evictor_tid, origin_.arena->address_of(0), pages);

@@ -57,18 +57,19 @@ class ServedProcess final : private Surroundings, private FaultSource {
     std::vector<ResidentRun> resident;
     int pid = 0;  // Zero for a child that has not yet adopted its partition.
     bool taking_over = false;
-    uint64_t unlisted_pages = 0;  // About how many are resident, if they cannot be listed yet.
+    uint64_t frames_taken_over = 0;  // About so many.
   };
 
   // On failure the copies of a new process are released.
   static Result<std::shared_ptr<ServedProcess>> start(HostServices& host, Origin origin);
-  // The same in two steps, of which only the second takes time for each resident page.
+  // It can be reported on, and is served from one of the next two on.
   static Result<std::shared_ptr<ServedProcess>> make(HostServices& host, Origin origin);
   void begin();
-  void begin(std::vector<ResidentRun> listed_at_last) {
-    origin_.resident = std::move(listed_at_last);
-    begin();
-  }
+  void take_over(const Leftovers& leftovers);
+  // After that. It waits for as long as the process is stuck, or cannot be examined.
+  void rebuild();
+  // The part of it that waits for no process, and needs no `take_over`.
+  void restore_copies();
   // Leaves the copies to the next daemon, unless the process was marked as ended.
   ~ServedProcess() override;
 
@@ -99,6 +100,7 @@ class ServedProcess final : private Surroundings, private FaultSource {
 
  private:
   ServedProcess(HostServices& host, Origin origin);
+  void join_pools();
   void on_fork(Stripe stripe, Fd childs, uint64_t ticket);
   void answer_offer_of_stripes();
   void wake_paused_threads(Instant now);
@@ -125,6 +127,7 @@ class ServedProcess final : private Surroundings, private FaultSource {
   [[nodiscard]] bool has_ends_to_tend() const override { return host_.nursery.has_ends_to_tend(); }
   [[nodiscard]] bool is_stopping() const override { return host_.nursery.is_stopping(); }
   [[nodiscard]] uint64_t page_faults() const override;
+  [[nodiscard]] std::optional<std::vector<ResidentRun>> resident(PageRange pages) override;
   [[nodiscard]] std::vector<PhysicalPage> memory_of(std::span<const Page> pages) const override;
   std::shared_ptr<Unsharing> unshare(std::vector<Page> pages, std::optional<uint64_t> origin) override;
   void free_outbox_memory(uint32_t first_slot, uint32_t slots) override;

@@ -29,11 +29,13 @@ SparsePages::Bits bits_in(Extent extent, const channel::PageBits& bits) {
 void Examiner::note_dirty_pages() {
   if (!std::exchange(has_forked_, false)) return;
   unexamined_.clear();
+  for (const Extent extent : context_.map.open_extents()) note_dirty_pages_in(extent);
+}
+
+void Examiner::note_dirty_pages_in(Extent extent) {
+  if (!context_.table.holds_any(extent) || !context_.channel.ends.both_have(channel::kMigrations)) return;
   const SparsePages& untouched = context_.table.inherited.untouched();
-  for (const Extent extent : context_.map.open_extents()) {
-    if (context_.table.holds_any(extent))
-      unexamined_.assign(extent, bits_in(extent, context_.channel.unprotected) & ~untouched.in(extent));
-  }
+  unexamined_.assign(extent, bits_in(extent, context_.channel.unprotected) & ~untouched.in(extent));
 }
 
 void Examiner::add_victim(Page page) {

@@ -32,7 +32,9 @@ class Examiner {
 
   explicit Examiner(Context& context) : context_(context) {}
 
-  // While orders are held, for a fork that is about to happen or that an earlier daemon saw.
+  // For a fork that an earlier daemon saw, once the extent's pages have been entered.
+  void note_dirty_pages_in(Extent extent);
+  // While orders are held, for a fork that is about to happen.
   void on_fork() { has_forked_ = context_.channel.ends.both_have(channel::kMigrations); }
   // Once they are no longer held.
   void note_dirty_pages();

@@ -36,7 +36,7 @@ void PartitionCore::review_gate() {
   context.call_in_progress.set(calls.in_progress());
   const PageTable& table = context.table;
   if (context.gate.is_closed() && context.fork <= ForkStage::copying && !table.inherited.is_counting() &&
-      table.lost() == 0 && context.drops.versions_hold())
+      table.lost() == 0 && context.drops.versions_hold() && is_rebuilt())
     context.gate.open();
 }
 
@@ -50,7 +50,7 @@ bool PartitionCore::read_log() {
 
 void PartitionCore::publish(Instant now) {
   context.usage.held = context.table.held();
-  context.usage.mapped = context.table.mapped();
+  context.usage.mapped = context.table.mapped() + context.table.unrecovered_pages();
   context.usage.stuck = context.table.stuck();
   context.usage.in_outbox = context.table.count(PageState::outbox);
   context.usage.has_assistants = context.channel.assistants != 0;

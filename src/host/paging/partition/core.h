@@ -35,6 +35,7 @@ struct PartitionCore {
 
   // ---- Without the lock.
 
+  [[nodiscard]] bool is_rebuilt() const { return !context.table.unrecovered.any(); }
   void deliver(Delivery& delivery, Instant now);
   // For whatever has waited for pages that were in a call.
   void wake_after_calls();
@@ -65,8 +66,9 @@ struct PartitionCore {
   Repair repair{context.map, context.replicas.grants, context.fleet, lost_pages};
   Calls calls{context, loader, outbox, eviction, repair, charge, room};
   alignas(64) SharedFlag scans_beside_a_service;
-  uint64_t map_revision = UINT64_MAX;  // As of the addresses in the context.
-  bool upkeep_asked = false;           // Since its last turn.
+  uint64_t map_revision = UINT64_MAX;          // As of the addresses in the context.
+  bool upkeep_asked = false;                   // Since its last turn.
+  std::atomic<Extent> extents_to_recover = 1;  // In the rebuild's next step.
 };
 
 }  // namespace farfence::host

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "host/paging/partition/rebuild.h"
+
 namespace farfence::host {
 namespace {
 
@@ -16,6 +18,7 @@ void Serving::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
   core_.context.log.anticipate();
   FaultList rest(faults.begin(), faults.end());
   core_.plain.take_hints(rest);
+  if (!core_.is_rebuilt()) recover_extents_of(core_, rest);
   const bool any = !rest.empty();
   const uint32_t turns =
       core_.frame_queue.exchange(rest, /*yield=*/static_cast<bool>(core_.plain.any_starved), now);

@@ -1,13 +1,9 @@
 #include "host/paging/partition/start.h"
 
+#include "host/paging/partition/rebuild.h"
+
 namespace farfence::host {
 namespace {
-
-// Of a page that is mapped. A far one was put there by an earlier daemon, or by the process under a hold.
-bool is_far(const channel::Channel& channel, Page page) {
-  return !channel.foreign.test(page) &&
-         (channel.used.test(page) || channel.holds.stop(page, /*write=*/false));
-}
 
 // What an earlier daemon left there, or a parent.
 void restore_outbox(PartitionCore& core, Instant now) {
@@ -26,52 +22,56 @@ void restore_outbox(PartitionCore& core, Instant now) {
   }
 }
 
-// Enters a page that is mapped already.
-void adopt(PartitionCore& core, Page page, bool dirty) {
-  if (!core.context.in_use(page)) return;
-  if (core.context.table.state(page) == PageState::outbox) {
-    if (!dirty) return core.outbox.show(page);
-    core.outbox.withdraw(page);
-  } else if (core.context.table.state(page) != PageState::absent) {
-    return;
+// Orders and the outbox name pages of any extent, and cannot wait until that is recovered.
+void restore_copies_of_leaving_pages(PartitionCore& core, std::span<const Page> in_outbox) {
+  const auto restore = [&](PageRange pages) {
+    for (Page page = pages.first; pages.within_arena() && page < pages.end(); ++page)
+      core.context.map.restore(extent_of(page));
+  };
+  for (const Page page : in_outbox) restore({page, 1});
+  for (const channel::Order& order : core.context.channel.orders) {
+    const uint32_t count =
+        order.settled == order.issued ? 0 : std::min(order.step_count, channel::kOrderSteps);
+    for (const channel::Step step : std::span(order.steps).first(count)) {
+      if (step.pages.count <= channel::kOrderPages) restore(step.pages);
+    }
   }
-  // A page that the process has moved here may have brought its protection along.
-  const bool arriving = core.context.channel.holds.stop(page, /*write=*/false);
-  dirty |= arriving || core.context.table.version(page) == kLostVersion;
-  core.context.admit(page, dirty && core.context.committed(page), Arrival::fresh);
 }
 
-// docs/architecture.md, "Restart".
-void take_over(PartitionCore& core) {
-  if (core.context.channel.mailbox.fork_edges != 0) core.eviction.examiner().on_fork();
+}  // namespace
+
+void start_partition(PartitionCore& core, std::span<const ResidentRun> resident, Instant now) {
+  restore_outbox(core, now);
+  InheritedPages& inherited = core.context.table.inherited;
+  for (const auto& [pages, dirty] : resident) {
+    for (Page page = pages.first; page < pages.end(); ++page)
+      adopt(core, page, dirty || inherited.is_guarded(page));
+  }
+  inherited.guard(resident, core.context.space, core.context.frames);
+  inherited.start_counting(core.context.table);
+  core.context.poisoned = core.context.table.lost() != 0;
+  core.publish(now);
+}
+
+void take_partition_over(PartitionCore& core, const Leftovers& leftovers, Instant now) {
+  PageTable& table = core.context.table;
+  table.unrecovered.begin();
+  restore_copies_of_leaving_pages(core, leftovers.in_outbox);
+  core.eviction.restore();
+  restore_outbox(core, now);
+  for (const auto& [pages, unprotected] : leftovers.resident_in_outbox) {
+    for (Page page = pages.first; page < pages.end(); ++page) adopt_left(core, page, unprotected);
+  }
+  table.expect_unrecovered(minus_or_zero(leftovers.frames, table.held()));
+  table.inherited.start_counting(table);
+  core.context.poisoned = true;
   core.calls.accept();
   core.context.rations_copies.set(core.context.channel.guarded_as_parent);
   // A report that the last daemon read and did not answer is not sent again. Nor is a bell rung again.
   core.context.space.wake({0, kArenaPages});
   core.context.surroundings.ring_evictor();
   core.context.surroundings.wake_caller();
-}
-
-}  // namespace
-
-void start_partition(PartitionCore& core, std::span<const ResidentRun> resident, bool taking_over,
-                     Instant now) {
-  if (taking_over) core.eviction.restore();
-  restore_outbox(core, now);
-  InheritedPages& inherited = core.context.table.inherited;
-  for (const auto& [pages, dirty] : resident) {
-    for (Page page = pages.first; page < pages.end(); ++page) {
-      if (!taking_over || is_far(core.context.channel, page))
-        adopt(core, page, dirty || inherited.is_guarded(page));
-    }
-  }
-  if (!taking_over) inherited.guard(resident, core.context.space, core.context.frames);
-  if (taking_over && !core.context.channel.guarded_as_parent) inherited.recover(resident);
-  inherited.start_counting(core.context.table);
-  core.context.poisoned = taking_over || core.context.table.lost() != 0;
-  if (taking_over) take_over(core);
   core.publish(now);
-  core.review_gate();
 }
 
 }  // namespace farfence::host

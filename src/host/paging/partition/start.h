@@ -3,12 +3,13 @@
 #include <span>
 
 #include "host/paging/partition/core.h"
+#include "host/paging/partition/leftovers.h"
 
 namespace farfence::host {
 
-// Enters what is mapped or in the outbox already: after a fork, or when a daemon takes over from another.
-// Under the lock.
-void start_partition(PartitionCore& core, std::span<const ResidentRun> resident, bool taking_over,
-                     Instant now);
+// Both need the lock. The first enters what a parent has left mapped or in the outbox. The second enters only
+// the pages that were on their way out, and leaves the rest to rebuild.h.
+void start_partition(PartitionCore& core, std::span<const ResidentRun> resident, Instant now);
+void take_partition_over(PartitionCore& core, const Leftovers& leftovers, Instant now);
 
 }  // namespace farfence::host

@@ -4,10 +4,12 @@
 
 #include "host/fleet/process_groups.h"
 #include "host/paging/partition/fork_watch.h"
+#include "host/paging/partition/rebuild.h"
 
 namespace farfence::host {
 
 void Upkeep::take_turn(Lane& lane, Instant now) {
+  const bool can_rebuild = !awaits_rebuild_ || recover_more_extents(core_);
   Lock lock(core_.mutex);
   core_.upkeep_asked = false;
   const auto progress = [&] {
@@ -18,7 +20,6 @@ void Upkeep::take_turn(Lane& lane, Instant now) {
 
   core_.read_log();
   core_.context.map.refresh();
-  core_.context.map.groups().note_misses(core_.context.misses, now);
   const bool settled = core_.eviction.settle(now);
   if (core_.frame_queue.can_move()) core_.context.surroundings.wake_for_faults();
   const Instant review_fork_at = review_fork(core_, now);
@@ -37,9 +38,9 @@ void Upkeep::take_turn(Lane& lane, Instant now) {
                   core_.outbox.review(now)});
   Shipment shipment;
   due = std::min(due, use_link(lane, shipment, now));
-  due = std::min({due, core_.outbox.review(now), core_.repair.run(lane.outgoing, now)});
-  due = std::min(
-      {due, core_.read_back.step(lane, now), core_.context.replicas.grants.send(lane.outgoing, now)});
+  due = std::min({due, core_.outbox.review(now), tend_copies(lane, now)});
+  awaits_rebuild_ = awaits_rebuild();
+  if (awaits_rebuild_) due = std::min(due, can_rebuild ? now : now + 100ms);
   // If eviction is due already, it waits for something that wakes upkeep by itself.
   constexpr int64_t kMostUnread = 128;
   const int64_t until_eviction = core_.eviction.frames_until_due(now);
@@ -73,6 +74,7 @@ Instant Upkeep::step_calls(Lane& lane, Instant now) {
     core_.context.gate.close();
     core_.calls.accept();
   }
+  if (!core_.is_rebuilt()) return kNever;
   Instant due = kNever;
   if (core_.room.has_work()) {
     core_.context.gate.close();
@@ -82,6 +84,22 @@ Instant Upkeep::step_calls(Lane& lane, Instant now) {
   if (core_.room.has_work() && !core_.calls.is_taking_room()) core_.room.begin(now);
   core_.review_gate();
   return due;
+}
+
+Instant Upkeep::tend_copies(Lane& lane, Instant now) {
+  if (!core_.is_rebuilt()) return kNever;
+  core_.context.map.groups().note_misses(core_.context.misses, now);
+  return std::min({core_.repair.run(lane.outgoing, now), core_.read_back.step(lane, now),
+                   core_.context.replicas.grants.send(lane.outgoing, now)});
+}
+
+// The threads that rebuild may be busy with other processes for a while.
+bool Upkeep::awaits_rebuild() const {
+  if (core_.is_rebuilt()) return false;
+  const PageTable& table = core_.context.table;
+  const bool lacks_victims = table.queued() < std::min<uint64_t>(table.unrecovered_pages(), 4 * kExtentPages);
+  return core_.calls.in_progress() || core_.room.has_work() || core_.eviction.short_of_replicas() ||
+         lacks_victims;
 }
 
 // One turn each way, if the link's pace allows. Returns when the next is due.

@@ -20,12 +20,15 @@ class Upkeep {
   using Lock = PartitionCore::Lock;
 
   Instant step_calls(Lane& lane, Instant now);
+  Instant tend_copies(Lane& lane, Instant now);
+  [[nodiscard]] bool awaits_rebuild() const;
   Instant use_link(Lane& lane, Shipment& shipment, Instant now);
   void take_answer(const Lane& lane, Instant now);
 
   PartitionCore& core_;
   alignas(64) std::atomic<Instant> next_turn_{};
-  Backoff turn_backoff_{200us};  // While the process has the turn to drop pages.
+  std::atomic<bool> awaits_rebuild_ = false;  // As of its last turn.
+  Backoff turn_backoff_{200us};               // While the process has the turn to drop pages.
 };
 
 }  // namespace farfence::host
