@@ -28,7 +28,11 @@ std::optional<Refusal> Commitment::step(Budget& budget, Instant now) {
   // A request that cannot fit must take no room from other hosts, even for a moment.
   grants_.hold_back(opened_ != 0 && (opened_ != extents_.size() || abandoned_));
   if (verdict_ != Refusal::none) return closed ? verdict_ : std::nullopt;
+  if (committed_ != extents_.size())
+    map_.set_committing(
+        {first_page_of(extents_.front()), first_page_of(extents_.back() + 1 - extents_.front())});
   for (; committed_ != extents_.size() && budget.spend(); ++committed_) map_.commit(extents_[committed_]);
+  if (committed_ == extents_.size()) map_.set_committing({});
   claim_.resize(extents_.size() - committed_);  // The rest count as the run's own now.
   return committed_ == extents_.size() ? verdict_ : std::nullopt;
 }

@@ -37,6 +37,9 @@ ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet)
 void ExtentMap::restore(Extent extent) {
   if (extent < restored_before_ || !record_.groups_used[extent / kGroupExtents] || committed(extent)) return;
   ExtentRecord& stored = record_.extents[extent];
+  if (record_.committing.load().contains(first_page_of(extent)) &&
+      std::ranges::any_of(stored.copies, [](CopyRef copy) { return copy.id != 0; }))
+    stored.committed = true;
   if (!stored.committed) {
     for (auto& copy : stored.copies) copy = CopyRef{};  // The fleet will find and free them.
     return;
@@ -78,7 +81,9 @@ void ExtentMap::restore_before(Extent end) {
     ++restored_before_;
   }
   fleet_.copies.restore(restored);
-  if (is_restored()) sets_->groups.restore(sets_->open);
+  if (!is_restored()) return;
+  sets_->groups.restore(sets_->open);
+  set_committing({});
 }
 
 ExtentMap::~ExtentMap() = default;

@@ -63,6 +63,8 @@ class ExtentMap {
   [[nodiscard]] bool committed(Extent extent) const { return routes_.committed(extent); }
   [[nodiscard]] bool written(Extent extent) const { return record_.extents[extent].written; }
   void open(Extent extent);
+  // From the first to the last, if they are committed in steps. The next daemon then finishes that.
+  void set_committing(PageRange pages) { record_.committing = pages; }
   void commit(Extent extent);
   void close(Extent extent);  // Its versions must be zero, or all be set again before it is used.
 

@@ -131,6 +131,8 @@ struct PartitionRecord {
   alignas(64) std::array<std::byte, 256> unjudged_reports;  // See RemovalWatch.
   std::atomic<Instant> patrolled_at;                        // See ReadBack. Zero until the patrol begins.
   std::atomic<Extent> next_to_patrol;
+  // A grant has succeeded, and is being entered in steps. So every extent here that has a copy is committed.
+  std::atomic<PageRange> committing;
   alignas(1024) MemberRecord member;
   // Of `extents`. Never cleared.
   alignas(1024) std::array<std::atomic<bool>, kArenaExtents / kGroupExtents> groups_used;

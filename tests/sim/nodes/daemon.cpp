@@ -25,7 +25,7 @@ Daemon::Daemon(Stage& shared, HostState& state)
              .random_seed = stage.dice.next(),
              .scatters_up_to = stage.group_extents == 0 ? SIZE_MAX : 0,
              .group_extents = std::max<size_t>(stage.group_extents, 1),
-             .restoring = true,
+             .restoring = !host.processes.empty(),
              .wake = [this] { fleet_thread_.wake(); }}),
       cache_(host::Cache::create({.bytes = kCacheBytes}).value()),
       fleet_thread_(stage.schedule, stage.dice, [this] { return run_step([this] { return keep_fleet(); }); }),
@@ -45,7 +45,7 @@ Daemon::Daemon(Stage& shared, HostState& state)
   cache_->finish_restoring();
   fleet_thread_.wake();
   cache_thread_.wake();
-  rebuilder_.wake();
+  if (restoring_) rebuilder_.wake();
 }
 
 Daemon::~Daemon() = default;

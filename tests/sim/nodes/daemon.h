@@ -75,7 +75,7 @@ class Daemon {
   uint64_t announced_revision_ = 0;
   Actor cache_thread_;
   Actor rebuilder_;
-  bool restoring_ = true;
+  bool restoring_ = !host.processes.empty();
   std::optional<uint32_t> calls_left_;
   int steps_under_way_ = 0;
   std::list<Service> services_;
