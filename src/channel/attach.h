@@ -38,7 +38,7 @@ enum class Heap : uint8_t { far, local };
 enum class Wait : uint8_t { by_class, spin, sleep };    // For a page. The latency class spins.
 enum class Commit : uint64_t { unstated, map, touch };  // When memory gets its room on donors.
 // A run that started without it has not loaded the code, and so cannot turn it on.
-enum class LookAhead : uint8_t { absent, on, off };
+enum class LookAhead : uint64_t { absent, on, off };
 
 // A secret that the processes of one run share. The first Hello that bears it opens the run.
 using RunToken = std::array<uint64_t, 2>;
@@ -66,7 +66,7 @@ struct RunSpec {
   uint64_t reserve_room_bytes = 0;      // On donors.
   uint64_t small_heaps = 0;             // How many places its tie has. Zero is no limit. See tie.h.
   LookAhead look_ahead = LookAhead::absent;
-  Spare<15> spare{};
+  Spare<8> spare{};
 
   [[nodiscard]] size_t copies_wanted() const { return copies != 0 ? copies : kLeastCopies; }
   [[nodiscard]] bool is_latency_class() const {
