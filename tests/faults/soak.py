@@ -40,6 +40,7 @@ def start_recorders(rig):
         rig.recorder("forking", host=0, plain=True, roles="rwsf", reserve=2 * MiB),
         rig.recorder("moving", host=0, plain=True, roles="vvx", size=MiB, limit=6 * MiB),
         rig.recorder("service", host=0, roles="hhr", size=16 * MiB, reserve=2 * MiB, run_class="latency"),
+        rig.recorder("borrowing", host=0, plain=True, roles="bbf", size=8 * MiB, limit=2 * MiB),
         rig.recorder("unbounded", host=0, roles="hs", limit=0),
         allocating,
         rig.recorder("steady", host=1, roles="rws", size=16 * MiB, reserve=2 * MiB),

@@ -97,6 +97,7 @@ def test_mixed_changes(own_network, make_cluster, seed):
         rig.clean_recorder(host=1, roles="r", size=16 * MiB).do("work")
         boxed_recorder(rig, runc).do("work")
         rig.recorder(host=1, plain=True, roles="rwsf").do("work")
+        rig.recorder(host=1, roles="bb", size=8 * MiB, limit=2 * MiB).do("work")
         dice = random.Random(seed)
         change_keys_and_delete_files(rig, dice, lambda: hinder(rig, dice))
         rig.verify(refusals=True)

@@ -29,6 +29,9 @@ BUGS = {
     "free a frame after one acknowledgement": [
         Edit(OUTBOX, "if (missing.empty()) {", "if (missing.size() < targets.size()) { missing.clear();"),
     ],
+    "an unchanged page is not sent though repair has left it out": [
+        Edit("src/host/paging/page_table.cpp", "originals.forget(extent);", ""),
+    ],
     "the donor accepts an old version": [
         Edit("src/donor/store/body.cpp", "held; label.version >= version)", "held; label.version == version)"),
     ],

@@ -95,6 +95,11 @@ long read_all(long mib, long /*unused*/) {
   return 0;
 }
 
+long restate_all(long mib, long /*unused*/) {
+  for (long page = 0; page < area.pages(mib); ++page) area.restate(page);
+  return 0;
+}
+
 template <void (Area::*touch)(long)>
 long touch_any(long mib, long count) {
   do (area.*touch)(any_page(mib));
@@ -209,10 +214,11 @@ struct Verb {
 // MIB limits a step to the start of the area, unless it is 0.
 constexpr Verb kVerbs[] = {
     // The area. `map` and `fill` make a new one, of which the program uses one page in every STRIDE.
-    {"map", map},          // MIB STRIDE
-    {"fill", fill},        // MIB STRIDE
-    {"write", write_all},  // MIB
-    {"read", read_all},    // MIB
+    {"map", map},              // MIB STRIDE
+    {"fill", fill},            // MIB STRIDE
+    {"write", write_all},      // MIB
+    {"read", read_all},        // MIB
+    {"restate", restate_all},  // MIB. It writes what is there already.
     {"write-page", [](long page, long further) { return area.write_range(page, page + 1 + further), 0L; }},
     {"write-any", touch_any<&Area::write>},                                 // MIB COUNT
     {"read-any", touch_any<&Area::read>},                                   // MIB COUNT

@@ -46,7 +46,13 @@ class Area {
     return 0;
   }
 
-  void write(long page) { word(page) = page + 1; }
+  // It changes the page each time. One that is unchanged is not written back.
+  void write(long page) {
+    word(page) = page + 1;
+    (&word(page))[1] = (&word(page))[1] + 1;
+  }
+  // Makes the page dirty, and leaves it as it was.
+  void restate(long page) { __atomic_fetch_or(&word(page), 0, __ATOMIC_RELAXED); }
   void read(long page) {
     const long seen = word(page);
     if (seen != page + 1 && (seen != 0 || page < written_)) std::abort();

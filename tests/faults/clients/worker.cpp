@@ -96,7 +96,8 @@ void Worker::access(uint32_t page, bool write) {
   const std::span<uint64_t> words = cell(page);
   if (dice_.chance(0.25)) hint(words.data(), write);
   // Changes nothing, but makes the first fault a write fault.
-  if (write && dice_.chance(0.5)) asm volatile("orq $0, %0" : "+m"(words[0]) : : "memory");
+  if (role_ == Role::borrower || (write && dice_.chance(0.5)))
+    asm volatile("orq $0, %0" : "+m"(words[0]) : : "memory");
   const uint32_t seen = stamp_in(page);
   const uint32_t left = write ? ++last_stamp_ : seen;
   for (size_t index = 0; write && index < words.size(); ++index) words[index] = word(page, left, index);
@@ -137,6 +138,7 @@ void Worker::step() {
   if (role_ == Role::heaper) return change_heap();
   if (role_ == Role::hinter) return access_prefetched();
   if (role_ == Role::scanner) return access(steps_++ % pages, true);
+  if (role_ == Role::borrower) return access(dice_.below(pages), dice_.chance(0.02));
   access(dice_.below(dice_.chance(0.5) ? pages : pages / 16), role_ != Role::reader && dice_.chance(0.5));
 }
 

@@ -14,6 +14,7 @@ namespace farfence::faults {
 
 enum class Role : char {
   reader = 'r',
+  borrower = 'b',   // Nearly all of its accesses make their page dirty and leave it as it was.
   writer = 'w',     // Half of its accesses write.
   scanner = 's',    // Writes every page in order.
   allocator = 'a',  // A writer that also allocates, discards and frees.

@@ -140,7 +140,9 @@ bool Program::perform(Access access, Thread& thread) {
   process_.promises.on_read(process_, page);
   if (access.write) {
     if (thread.waiting_since != kNever) process_.promises.check_room(process_, extent_of(page));
-    process_.latest[page] = process_.memory[page].word = stage_.dice.chance(0.03) ? 0 : stage_.dice.next();
+    const uint64_t word = stage_.dice.chance(0.03) ? 0 : stage_.dice.next();
+    if (word % 8 == 1) return true;  // It writes what was there.
+    process_.latest[page] = process_.memory[page].word = word;
     process_.beyond_saving[page] = false;
   }
   return true;

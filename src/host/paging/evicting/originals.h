@@ -33,7 +33,6 @@ class Originals {
     const Place& place = place_of(page);
     return Words{place[0].load(kRelaxed), place[1].load(kRelaxed)} == words_for(page, seal);
   }
-  void anticipate(Page page) const { __builtin_prefetch(&place_of(page)); }
 
   // After the pages' states have been read, so that no note of a page that was found dirty is later.
   void forget(Extent extent) { ++forgettings(extent); }

@@ -45,7 +45,8 @@ void Outbox::fill(uint32_t slot, Page page, Instant now) {
   slots_[slot].page = page;
   slot_of_[page] = slot;
   window_.set_busy(true);
-  enqueue(slot, now);
+  context_.table.originals.may_have(page) ? post(uncompared_, slot, Slot::Stage::uncompared, now)
+                                          : enqueue(slot, now);
 }
 
 void Outbox::hand_back(uint32_t slot) {
@@ -92,7 +93,9 @@ void Outbox::post(std::deque<Posting>& queue, uint32_t slot, Slot::Stage stage, 
 
 bool Outbox::is_live(const Posting& posting) const { return slots_[posting.slot].posting == posting.posting; }
 
-Instant Outbox::next_turn() const {
+Instant Outbox::next_turn() const { return uncompared_.empty() ? next_sending() : Instant{}; }
+
+Instant Outbox::next_sending() const {
   return !queued_.empty() && in_flight_ < window_.pages()
              ? context_.within(context_.run.write_cap, turn_.earliest())
              : kNever;
@@ -206,12 +209,24 @@ void Outbox::redirect(Instant now) {
   }
 }
 
-void Outbox::finish(const Shipment& shipment) {
+void Outbox::finish(const Shipment& shipment, Instant now) {
   turn_.refund(shipment.bytes_saved);
-  for (const Shipment::Item& item : shipment.items) {
-    Slot& slot = slots_[item.slot];
-    if (--slot.readers == 0 && slot.stage == Slot::Stage::free) free_.push_back(item.slot);
+  for (const Shipment::Item& item : shipment.items) stop_reading(item.slot);
+  for (const Shipment::Comparison& comparison : shipment.comparisons) {
+    stop_reading(comparison.slot);
+    if (slots_[comparison.slot].stage != Slot::Stage::comparing) continue;
+    is_stored(comparison) ? free_frame(comparison.slot) : enqueue(comparison.slot, now);
   }
+}
+
+void Outbox::stop_reading(uint32_t slot) {
+  if (--slots_[slot].readers == 0 && slots_[slot].stage == Slot::Stage::free) free_.push_back(slot);
+}
+
+bool Outbox::is_stored(const Shipment::Comparison& comparison) const {
+  const Page page = comparison.page;
+  return context_.table.originals.has(page, comparison.seal) &&
+         context_.table.version(page) == comparison.version && context_.map.whole(extent_of(page));
 }
 
 void Outbox::on_reply(const Lane& lane, wire::Reader reader, Instant now) {

@@ -14,6 +14,8 @@ namespace farfence::host {
 // Writes dirty pages back. A page's frame is freed only when its extent's write targets, as they are at that
 // moment, have all acknowledged its version; until then the slot holds it, for the next daemon too.
 //
+// A page that proves unchanged is not sent, if its extent has all its complete copies. See Originals.
+//
 // A page leaves for all its donors at once. One that was wanted back in between would leave its copies
 // different for as long as it stayed dirty, and donors would then rescue its extent without need.
 class Outbox {
@@ -47,7 +49,7 @@ class Outbox {
   // claim, then send outside the lock, then finish.
   Shipment claim(const Lane& lane, Instant now);
   void send(Shipment& shipment, Lane& lane) const { shipment.send(context_.channel, context_.sealer, lane); }
-  void finish(const Shipment& shipment);
+  void finish(const Shipment& shipment, Instant now);
   void on_reply(const Lane& lane, wire::Reader reader, Instant now);
 
   // Pages that will free their frames soon, as far as can be told.
@@ -72,7 +74,15 @@ class Outbox {
     bool put_off = false;  // Its donor has said that it arrived, and must wait.
   };
   struct alignas(64) Slot {
-    enum class Stage : uint8_t { free, lent, queued, sent, blocked } stage = Stage::free;
+    enum class Stage : uint8_t {
+      free,
+      lent,
+      uncompared,
+      comparing,
+      queued,
+      sent,
+      blocked
+    } stage = Stage::free;
     uint8_t readers = 0;  // Workers that are sealing it. It is not reused until they have finished.
     bool resent = false;
     bool shown = false;
@@ -124,6 +134,10 @@ class Outbox {
   // Whether each donor that has yet to acknowledge it has acknowledged a later one.
   [[nodiscard]] bool overtaken(const Slot& slot, const Copies& missing) const;
   void redirect(Instant now);
+  [[nodiscard]] Instant next_sending() const;
+  void claim_comparisons(Shipment& shipment);
+  [[nodiscard]] bool is_stored(const Shipment::Comparison& comparison) const;
+  void stop_reading(uint32_t slot);
   void enqueue(uint32_t slot, Instant now);
   std::deque<Posting>& queued_for(const Copies& copies);
   // Adds messages for the first page of the queue, and fills them with others. False if there is none.
@@ -139,6 +153,7 @@ class Outbox {
   std::vector<Slot> slots_;
   std::vector<uint32_t> free_;  // Last in, first out, so that few are ever touched.
   absl::flat_hash_map<Page, uint32_t> slot_of_;
+  std::deque<Posting> uncompared_;
   std::deque<Posting> queued_;
   // By a hash of their donors. Only an aid to filling messages.
   absl::flat_hash_map<uint64_t, std::deque<Posting>> queued_for_;

@@ -10,6 +10,7 @@ namespace {
 // A turn ends once it has either, so that other workers seal the rest meanwhile.
 constexpr size_t kPagesPerTurn = 2 * wire::kMaxPagesPerMessage;
 constexpr size_t kMessagesPerTurn = 8;
+constexpr size_t kComparisonsPerTurn = 2 * kPagesPerTurn;
 constexpr Duration kLongestUnpacedTurn = 80us;
 constexpr size_t kLargestWindow = 768;
 
@@ -43,15 +44,27 @@ Shipment Outbox::claim(const Lane& lane, Instant now) {
                              : 0;
   window_.review(in_flight_, now);
   const auto may_go_on = [&] {
-    if (!shipment.items.empty() && shipment.items.size() < unpaced) return next_turn() != kNever;
-    return next_turn() <= now && context_.link.has_come(turn_, rank, now);
+    if (!shipment.items.empty() && shipment.items.size() < unpaced) return next_sending() != kNever;
+    return next_sending() <= now && context_.link.has_come(turn_, rank, now);
   };
   while (shipment.items.size() < kPagesPerTurn && shipment.messages.size() < kMessagesPerTurn &&
          may_go_on()) {
     if (!pack(shipment, rank, lane, now)) break;
   }
   context_.book(context_.run.write_cap, shipment.items.size(), now);
+  claim_comparisons(shipment);
   return shipment;
+}
+
+void Outbox::claim_comparisons(Shipment& shipment) {
+  for (; !uncompared_.empty() && shipment.comparisons.size() < kComparisonsPerTurn; uncompared_.pop_front()) {
+    if (!is_live(uncompared_.front())) continue;
+    const uint32_t index = uncompared_.front().slot;
+    set_stage(index, Slot::Stage::comparing);
+    Slot& slot = slots_[index];
+    ++slot.readers;
+    shipment.comparisons.push_back({{index, slot.page, context_.table.version(slot.page)}});
+  }
 }
 
 bool Outbox::pack(Shipment& shipment, Rank rank, const Lane& lane, Instant now) {

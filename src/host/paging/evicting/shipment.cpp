@@ -57,6 +57,8 @@ void Shipment::send(const channel::Channel& channel, const PageSealer& sealer, L
     last = &message;
     bytes_saved += send_message(*this, message, payload, lane);
   }
+  for (Comparison& each : comparisons)
+    each.seal = sealer.seal_of(each.page, each.version, channel.outbox[each.slot].data(), compress);
 }
 
 }  // namespace farfence::host

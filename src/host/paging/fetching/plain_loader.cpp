@@ -82,7 +82,8 @@ void PlainLoader::open(wire::Reader reader, Lane& lane) const {
     const bool genuine = sealed != nullptr && context_.sealer.open(item.tag, item.version, *sealed, plain);
     reply.items.push_back(
         {item, genuine,
-         sealed != nullptr && !genuine && page_checksum(*sealed, item.version) == sealed->checksum});
+         sealed != nullptr && !genuine && page_checksum(*sealed, item.version) == sealed->checksum,
+         genuine ? sealed->seal : Seal{}});
   }
 }
 
@@ -93,7 +94,7 @@ bool PlainLoader::claim(const Lane& lane, Delivery& delivery) {
   for (size_t index = 0; index < lane.read.items.size(); ++index) {
     const OpenedReply::Item& item = lane.read.items[index];
     if (item.genuine && is_loading(item.tag) && item.version == context_.table.version(item.tag))
-      claim_page(item.tag, item.version, &lane.read.plain[index * kPageBytes], delivery);
+      claim_page(item.tag, item.version, &lane.read.plain[index * kPageBytes], delivery, item.seal);
   }
   const bool all_genuine = std::ranges::all_of(lane.read.items, &OpenedReply::Item::genuine);
   if (all_genuine && !Flights::number_in(lane.header.id))
@@ -102,8 +103,8 @@ bool PlainLoader::claim(const Lane& lane, Delivery& delivery) {
   return all_genuine;
 }
 
-void PlainLoader::claim_page(Page page, wire::Version version, const std::byte* contents,
-                             Delivery& delivery) {
+void PlainLoader::claim_page(Page page, wire::Version version, const std::byte* contents, Delivery& delivery,
+                             const Seal& seal) {
   const auto before = context_.table.change(page, PageState::loading, PageState::installing);
   if (!before) return;
   // Only now is the version fixed. This may be a later load than the caller saw.
@@ -111,6 +112,7 @@ void PlainLoader::claim_page(Page page, wire::Version version, const std::byte* 
   delivery.items.push_back({.page = page,
                             .version = version,
                             .contents = contents,
+                            .seal = seal,
                             .writable = before->write && context_.may_dirty(page),
                             .awaited = before->awaited,
                             .fate = current ? Fate::refused : Fate::outdated});
@@ -118,6 +120,7 @@ void PlainLoader::claim_page(Page page, wire::Version version, const std::byte* 
 
 void PlainLoader::finish(const Delivery& delivery, Instant now) {
   PageTable& table = context_.table;
+  const uint64_t quota = context_.frames.target();
   for (const Delivery::Item& item : delivery.items) {
     if (item.fate == Fate::refused || item.fate == Fate::outdated) {
       table.set_state(item.page, PageState::absent);
@@ -127,6 +130,7 @@ void PlainLoader::finish(const Delivery& delivery, Instant now) {
     const bool only_copy = table.lost() != 0 && table.version(item.page) == kLostVersion;
     if (only_copy) table.set_version(item.page, item.version);
     if (only_copy && context_.channel.holds.forking) context_.sole_copy_under_fork = true;
+    if (item.version != 0 && !only_copy) table.originals.note(item.page, item.seal, quota);
     const bool dirty = item.writable || only_copy || item.fate == Fate::was_present;
     table.set_state(item.page, dirty ? PageState::dirty : PageState::clean, /*unlisted=*/true);
     context_.log.add({.time = now,

@@ -42,7 +42,8 @@ class PlainLoader {
   [[nodiscard]] bool is_loading(Page page) const {
     return page < kArenaPages && context_.table.state(page) == PageState::loading;
   }
-  void claim_page(Page page, wire::Version version, const std::byte* contents, Delivery& delivery);
+  void claim_page(Page page, wire::Version version, const std::byte* contents, Delivery& delivery,
+                  const Seal& seal = {});
 
  private:
   void guess_at_write(const Fault& miss);

@@ -49,7 +49,7 @@ void Upkeep::take_turn(Lane& lane, Instant now) {
                           until_eviction > 0 ? std::min(until_eviction, kMostUnread) : kMostUnread, now));
   next_turn_.store(zeros.items.empty() ? due : now, std::memory_order_relaxed);
   // This worker is about to be busy, so what is left is offered to another.
-  const bool more = core_.loader.has_fresh() || (!shipment.items.empty() && due <= now);
+  const bool more = core_.loader.has_fresh() || (!shipment.empty() && due <= now);
   const bool unblocked = core_.plain.any_waiting && (settled || progress() != before);
   const bool ordered = std::exchange(core_.context.order_to_announce, false);
   const bool answered = std::exchange(core_.context.answer_to_announce, false);
@@ -61,11 +61,21 @@ void Upkeep::take_turn(Lane& lane, Instant now) {
   if (answered) core_.context.surroundings.wake_caller();
   if (unblocked || core_.frame_queue.can_move()) core_.context.surroundings.wake_for_faults();
   if (more) core_.context.surroundings.wake_for_upkeep();
-  if (shipment.items.empty() && zeros.items.empty()) return;
+  if (shipment.empty() && zeros.items.empty()) return;
   core_.outbox.send(shipment, lane);
   core_.deliver(zeros, now);
   lock.lock();
-  core_.outbox.finish(shipment);
+  core_.outbox.finish(shipment, now);
+  if (!shipment.comparisons.empty()) announce_progress(lock);
+}
+
+// Frames may have come free, and there may be more to send.
+void Upkeep::announce_progress(Lock& lock) {
+  const bool unblocked = core_.plain.any_waiting && core_.context.free_frames() != 0;
+  const bool upkeep = core_.needs_waking(true);
+  lock.unlock();
+  if (unblocked || core_.frame_queue.can_move()) core_.context.surroundings.wake_for_faults();
+  if (upkeep) core_.context.surroundings.wake_for_upkeep();
 }
 
 Instant Upkeep::step_calls(Lane& lane, Instant now) {
@@ -112,11 +122,7 @@ Instant Upkeep::use_link(Lane& lane, Shipment& shipment, Instant now) {
 void Upkeep::take_reply(Lane& lane, Instant now) {
   Lock lock(core_.mutex);
   take_answer(lane, now);
-  const bool unblocked = core_.plain.any_waiting && core_.context.free_frames() != 0;
-  const bool upkeep = core_.needs_waking(true);
-  lock.unlock();
-  if (unblocked || core_.frame_queue.can_move()) core_.context.surroundings.wake_for_faults();
-  if (upkeep) core_.context.surroundings.wake_for_upkeep();
+  announce_progress(lock);
 }
 
 void Upkeep::take_answer(const Lane& lane, Instant now) {

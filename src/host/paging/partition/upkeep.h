@@ -24,6 +24,7 @@ class Upkeep {
   [[nodiscard]] bool awaits_rebuild() const;
   Instant use_link(Lane& lane, Shipment& shipment, Instant now);
   void take_answer(const Lane& lane, Instant now);
+  void announce_progress(Lock& lock);
 
   PartitionCore& core_;
   alignas(64) std::atomic<Instant> next_turn_{};

@@ -1,0 +1,39 @@
+"""A dirty page that proves unchanged is not sent, unless a copy may lack it."""
+
+import pytest
+
+from actors import FLUSH, Actor
+from local_cluster import wait_until
+from record import PATIENCE
+
+PAGES = 8192  # In 32 MiB.
+
+
+def start_with_all_stored(rig, **terms):
+    actor = Actor(rig, "actor", "fill 32", FLUSH, limit="8M", **terms)
+    wait_until(lambda: rig.counter("pages_written") >= PAGES, PATIENCE)
+    return actor
+
+
+@pytest.mark.parametrize("terms", [{}, {"compress": True, "copies": 3}], ids=["plain", "compressed_thrice"])
+def test_only_changed_pages_are_sent(rig, terms):
+    def pages_sent(*scripts):
+        before = rig.counter("pages_written")
+        actor.do(*scripts)
+        return rig.counter("pages_written") - before
+
+    actor = start_with_all_stored(rig, **terms)
+    # All are sent while a donor is late, or its copies are being compared.
+    wait_until(lambda: pages_sent("restate", FLUSH) < PAGES / 8, PATIENCE)
+    assert pages_sent("write", FLUSH, "read") >= PAGES * 3 / 4
+
+
+def test_a_page_that_was_dirty_during_a_repair_is_sent_though_it_is_unchanged(make_rig):
+    rig = make_rig(donors=2)
+    actor = start_with_all_stored(rig)
+    actor.do("restate 2")
+    rig.restart(rig.donors[0], empty=True)
+    rig.await_health()
+    actor.do(FLUSH, "read")
+    rig.restart(rig.donors[1], empty=True)
+    actor.do("read")
