@@ -21,7 +21,7 @@ add_library(farfence_client OBJECT
   evictor/page_marks.cpp evictor/last_thread.cpp evictor/evictor.cpp evictor/staying_pages.cpp
   evictor/assistants.cpp evictor/identity.cpp evictor/memory_tie.cpp evictor/page_remover.cpp evictor/userfaults.cpp
   evictor/kill_notice.cpp evictor/sigbus_guard.cpp
-  evictor/confinement.cpp
+  evictor/confinement.cpp evictor/leaving_pages.cpp
   memory/arena.cpp memory/bands.cpp memory/commitment.cpp memory/region_map.cpp memory/shortcuts.cpp
   os/message.cpp os/mutex.cpp)
 farfence_loaded_code(farfence_client)

@@ -49,6 +49,11 @@ def assistants_of(program):
     return [status for status in threads_of(program) if status.startswith("Name:\tfarfence-assist")]
 
 
+def has_assistant(program):
+    """Beside the thread that puts wanted pages back, which has the same name."""
+    return len(assistants_of(program)) > 1
+
+
 def tell(program, line):
     print(line, file=program.stdin, flush=True)
     assert program.stdout.readline() == "done\n"
@@ -58,7 +63,7 @@ def start(cluster, *prefix):
     program = cluster.spawn([*prefix, *python(WRITERS)], env=cluster.env())
     tell(program, "pass")
     wait_until(lambda: cluster.partitions()[0]["misses"] > 20_000, timeout=60, what="the cached pages to be scattered")
-    wait_until(lambda: assistants_of(program), what="an assistant")
+    wait_until(lambda: has_assistant(program), what="an assistant")
     return program
 
 
@@ -71,7 +76,7 @@ def test_they_outlast_a_daemon_and_end_with_the_work(cluster):
     program = start(cluster, *cluster.prefix(heap="local"))
     for _ in range(3):
         cluster.restart("host0")
-        wait_until(lambda: assistants_of(program), what="an assistant")
+        wait_until(lambda: has_assistant(program), what="an assistant")
     tell(program, "ending.set()")
     wait_until(lambda: not assistants_of(program), what="the assistants to end")
     assert_it_ends_well(program)

@@ -17,6 +17,15 @@ constexpr uint32_t kStarting = ~0U;
 
 constinit Word evictors_id = 0;
 
+bool has_step(const channel::Order& order, channel::Action action) {
+  const auto steps = std::span(order.steps).first(std::min(order.step_count, channel::kOrderSteps));
+  return std::ranges::find(steps, action, &channel::Step::action) != steps.end();
+}
+
+bool only_drops_in(const channel::Order& order) {
+  return has_step(order, channel::Action::drop) && !has_step(order, channel::Action::move);
+}
+
 // Not libc's clone, which sets errno. The new thread has this one's registers.
 template <typename Self>
 long start_thread(int flags, std::byte* stack_end, Word& thread_id, void (*work)(Self*, uint32_t), Self* self,
@@ -45,7 +54,7 @@ void Assistants::open(channel::Channel& channel, int doorbell, int clone_flags) 
   clone_flags_ = clone_flags;
   own_status_ = open_in(AT_FDCWD, "/proc/thread-self/status");
   start_one_at_ = 0;
-  starting_ = 0;
+  starting_ = moving_orders_ = 0;
   stopped_ = dismissed_ = false;
   for (std::atomic<uint64_t>& claimed : claimed_) claimed = 0;
   for (Word& thread_id : thread_ids_) thread_id = 0;
@@ -64,8 +73,12 @@ bool Assistants::carry_out_order() {
     if (start_one_at_ != 0) start_one();
     start_one_at_ = __rdtsc() + kTicksOfQueueing;
   }
-  if (order) carry_out(*order, 0);
-  return order.has_value();
+  if (!order) return false;
+  if (thread_ids_[PageRemover::kReturner - 1] == 0 &&
+      has_step(channel_->orders[*order], channel::Action::move))
+    start(PageRemover::kReturner);
+  carry_out(*order, 0);
+  return true;
 }
 
 void Assistants::stop_starting() {
@@ -86,65 +99,98 @@ void Assistants::await_start() const {
 }
 
 void Assistants::start_one() {
-  const WordLock lock(starting_);
   const auto index =
       static_cast<uint32_t>(std::find(thread_ids_.begin(), thread_ids_.end(), 0U) - thread_ids_.begin());
-  if (index == kMost || stopped_ || channel_->pause.wanted || may_have_new_filter() ||
-      !remover_.prepare_for(index + 1))
-    return;
+  if (index + 1 < PageRemover::kReturner && !channel_->pause.wanted) start(index + 1);
+}
+
+void Assistants::start(uint32_t evictor) {
+  const WordLock lock(starting_);
+  const bool stages_pages = evictor != PageRemover::kReturner || channel_->removals.reported;
+  if (stopped_ || may_have_new_filter() || (stages_pages && !remover_.prepare_for(evictor))) return;
+  const uint32_t index = evictor - 1;
   thread_ids_[index] = kStarting;
   const long thread =
-      start_thread(clone_flags_, stacks_[index].end(), thread_ids_[index], assist, this, index + 1);
+      start_thread(clone_flags_, stacks_[index].end(), thread_ids_[index], run, this, evictor);
   uint32_t starting = kStarting;  // Unless it has gone already.
   thread_ids_[index].compare_exchange_strong(starting, static_cast<uint32_t>(std::max(thread, 0L)));
 }
 
 void Assistants::dismiss() {
   for (const Word& thread_id : thread_ids_) {
-    if (thread_id != 0 && !dismissed_.exchange(true)) ring_evictors(*channel_);
+    if (thread_id != 0 && !dismissed_.exchange(true)) {
+      ring_evictors(*channel_);
+      ring_returner(*channel_);
+    }
     while (const uint32_t living = thread_id) sleep_while(thread_id, living);
   }
   dismissed_ = false;
 }
 
-std::optional<uint32_t> Assistants::oldest_waiting() const {
+std::optional<uint32_t> Assistants::oldest_waiting(bool only_drops) const {
   std::optional<uint32_t> oldest;
   for (uint32_t order = 0; order < channel::kOrders; ++order) {
     const uint64_t issued = channel_->orders[order].issued;
-    if (issued != claimed_[order] && (!oldest || issued < channel_->orders[*oldest].issued)) oldest = order;
+    if (issued == claimed_[order] || (only_drops && !only_drops_in(channel_->orders[order]))) continue;
+    if (!oldest || issued < channel_->orders[*oldest].issued) oldest = order;
   }
   return oldest;
 }
 
-std::optional<uint32_t> Assistants::claim_order() {
-  while (const std::optional<uint32_t> order = oldest_waiting()) {
+std::optional<uint32_t> Assistants::claim_order(bool only_drops) {
+  while (const std::optional<uint32_t> order = oldest_waiting(only_drops)) {
     uint64_t claimed = claimed_[*order];
     const uint64_t issued = channel_->orders[*order].issued;
+    if (only_drops && !only_drops_in(channel_->orders[*order])) continue;  // It may be a later one by now.
     if (claimed != issued && claimed_[*order].compare_exchange_strong(claimed, issued)) return order;
   }
   return std::nullopt;
 }
 
 void Assistants::carry_out(uint32_t order, uint32_t evictor) {
+  const uint32_t moving = has_step(channel_->orders[order], channel::Action::move) ? 1 : 0;
+  moving_orders_ += moving;
   remover_.carry_out(*channel_, channel_->orders[order], evictor);
+  if (moving != 0) has_moved_ = true;
+  moving_orders_ -= moving;
   channel_->orders[order].done = claimed_[order].load();
   ring_doorbell(doorbell_);
 }
 
+void Assistants::run(Assistants* self, uint32_t evictor) {
+  sys(SYS_prctl, PR_SET_NAME, "farfence-assist");
+  evictor == PageRemover::kReturner ? self->hear_wishes() : self->assist(evictor);
+}
+
+// It has little else to do, so the kernel lets it run soon after it is woken.
+void Assistants::hear_wishes() {
+  channel::Channel& channel = *channel_;
+  channel.wanted.has_returner = true;
+  for (uint32_t bell = channel.wanted.bell; !dismissed_; bell = channel.wanted.bell) {
+    remover_.return_wanted(channel);
+    if (const std::optional<uint32_t> order = claim_order(/*only_drops=*/true)) {
+      carry_out(*order, PageRemover::kReturner);
+    } else if (!sleep_while(channel.wanted.bell, bell, &kPeriod) && moving_orders_ == 0 &&
+               !has_moved_.exchange(false)) {
+      break;
+    }
+  }
+  channel.wanted.has_returner = false;
+}
+
 // It never spins, since a running thread is interrupted for each of the others' flushes. For that reason it
 // also ends once the process pauses.
-void Assistants::assist(Assistants* self, uint32_t evictor) {
-  sys(SYS_prctl, PR_SET_NAME, "farfence-assist");
-  channel::Channel& channel = *self->channel_;
+void Assistants::assist(uint32_t evictor) {
+  channel::Channel& channel = *channel_;
   ++channel.assistants;
   for (uint64_t worked = kPeriodTicks; worked >= kPeriodTicks / 4;) {
     worked = 0;
     for (const uint64_t end = __rdtsc() + kPeriodTicks; __rdtsc() < end;) {
       const uint32_t bell = channel.evictor_bell;
-      if (self->dismissed_ || channel.pause.wanted) break;
-      if (const std::optional<uint32_t> order = self->claim_order()) {
+      if (dismissed_ || channel.pause.wanted) break;
+      if (const std::optional<uint32_t> order = claim_order()) {
         const uint64_t began = __rdtsc();
-        self->carry_out(*order, evictor);
+        carry_out(*order, evictor);
         worked += __rdtsc() - began;
       } else {
         sleep_while(channel.evictor_bell, bell, &kPeriod);

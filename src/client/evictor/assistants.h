@@ -1,6 +1,8 @@
 // Threads that carry out orders beside the evictor, for as long as it cannot keep up. A scattered dirty page
 // costs a TLB flush, which is mostly waiting, so several threads' flushes overlap. See journal/evictors.md.
 //
+// One more, the returner, lives while dirty pages leave, and only hears wishes: see channel/wanted.h.
+//
 // Each is a clone of the evictor, with its descriptors, ids, capabilities, filters and blocked signals. None
 // ever changes those: the evictor dismisses them all before it does anything but carry out orders.
 #pragma once
@@ -51,13 +53,16 @@ class Assistants {
 
   [[nodiscard]] std::optional<uint64_t> status_number(const char* label) const;
   void start_one();
+  void start(uint32_t evictor);
   void await_start() const;
 
   // These run on any of the threads. The evictor's number is zero.
-  [[nodiscard]] std::optional<uint32_t> oldest_waiting() const;
-  std::optional<uint32_t> claim_order();
+  [[nodiscard]] std::optional<uint32_t> oldest_waiting(bool only_drops = false) const;
+  std::optional<uint32_t> claim_order(bool only_drops = false);
   void carry_out(uint32_t order, uint32_t evictor);
-  static void assist(Assistants* self, uint32_t evictor);
+  static void run(Assistants* self, uint32_t evictor);
+  void assist(uint32_t evictor);
+  void hear_wishes();
 
   PageRemover& remover_;
   channel::Channel* channel_ = nullptr;
@@ -69,6 +74,8 @@ class Assistants {
   std::atomic<bool> stopped_ = false;
   Word starting_ = 0;  // A WordLock.
   std::atomic<bool> dismissed_ = false;
+  std::atomic<uint32_t> moving_orders_ = 0;  // Those with moves that are being carried out.
+  std::atomic<bool> has_moved_ = false;      // Since the returner last looked.
   std::array<std::atomic<uint64_t>, channel::kOrders> claimed_{};  // Follows each order's `issued`.
   std::array<Word, kMost> thread_ids_{};  // The kernel clears each when its thread has gone.
   alignas(16) std::array<std::array<std::byte, 64 << 10>, kMost> stacks_;

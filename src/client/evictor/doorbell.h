@@ -11,6 +11,11 @@ inline void ring_evictors(channel::Channel& channel) {
   wake(channel.evictor_bell);
 }
 
+inline void ring_returner(channel::Channel& channel) {
+  ++channel.wanted.bell;
+  wake(channel.wanted.bell);
+}
+
 inline void ring_doorbell(int doorbell) {
   const uint64_t one = 1;
   sys(SYS_write, doorbell, &one, sizeof one);

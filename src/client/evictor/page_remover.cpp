@@ -1,5 +1,6 @@
 #include "client/evictor/page_remover.h"
 
+#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -22,7 +23,13 @@ void copy_page(void* to, uintptr_t from) {
   asm volatile("rep movsb" : "+D"(to), "+S"(from), "+c"(bytes) : : "memory");
 }
 
-// Not memcmp, for the same reason.
+// Nor memset.
+void clear_page(void* to) {
+  size_t bytes = kPageBytes;
+  asm volatile("rep stosb" : "+D"(to), "+c"(bytes) : "a"(0) : "memory");
+}
+
+// Nor memcmp.
 bool shows_zeros(uintptr_t address) {
   const std::span words(reinterpret_cast<const volatile uint64_t*>(address), kPageBytes / sizeof(uint64_t));
   return std::ranges::all_of(words, [](uint64_t word) { return word == 0; });
@@ -61,12 +68,6 @@ bool must_spare(const channel::Channel& channel, PageRange pages) {
 // No sooner than it is needed, since RLIMIT_DATA counts it.
 long open_part(uintptr_t address) { return sys(SYS_mprotect, address, kPartBytes, kReadWrite); }
 
-// A move goes through the userfaultfd of its destination.
-auto mover_for(int userfaultfd) {
-  return
-      [=](kernel::UffdioMove& request) { return sys(SYS_ioctl, userfaultfd, kernel::kUffdioMove, &request); };
-}
-
 template <typename Remove>
 void as_ordered(channel::Removals& removals, Word& removing, PageRange pages, Remove remove) {
   const WordLock lock(removing);
@@ -83,6 +84,7 @@ MaybeFailure PageRemover::open(uintptr_t arena_address, Userfaults& userfaults, 
   arena_ = arena_address;
   staging_ = 0;
   userfaults_ = &userfaults;
+  leaving_.open(arena_address, userfaults);
   unreachable_zeros_.forget_work();
   read_only_pages_.forget_work();
   removing_ = 0;
@@ -125,14 +127,14 @@ bool PageRemover::prepare_for(uint32_t evictor) {
 
 void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, uint32_t evictor) {
   const auto offer_core = [&] {
-    if (!channel.pause.wanted) offers_[evictor].offer_if_due();  // A paused process would wait for it.
+    if (!channel.pause.wanted && evictor != kReturner) offers_[evictor].offer_if_due();  // Threads wait then.
   };
   offer_core();
   Drops drops;
   Pages remaining = order.pages;
   const auto steps = std::span(order.steps).first(order.step_count);
   const size_t first = evictor * kPlacesEach;
-  if (steps.empty()) return migrate_in_place(channel, order, staged_at(first));
+  if (steps.empty()) return migrate_in_place(channel, order);
   if (steps[0].action == Action::discard) return discard(channel, steps[0].pages);
   size_t end = first;
   {
@@ -152,21 +154,29 @@ void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, ui
         report(pages, Outcome::stayed);
         continue;
       }
-      for (uint32_t i = 0; i < pages.size(); ++i) staged_[end + i] = {step.pages.first + i, &pages[i], false};
+      for (uint32_t i = 0; i < pages.size(); ++i) staged_[end + i] = {step.pages.first + i, &pages[i]};
       offer_core();
-      moves.time(step.pages.count, [&] { move(step.pages.first, end, pages); });
+      moves.time(step.pages.count, [&] { move(channel, step.pages.first, end, pages); });
+      leaving_.return_wanted(channel);
       end += pages.size();
     }
   }
-  if (end != first) settle(first, end);  // It takes longer than a pause may.
-  Departure::settle(evictor);
+  if (end != first) settle(channel, first, end);  // It takes longer than a pause may.
   for (size_t i = first; i < end; ++i) {
-    const channel::OrderedPage& page = *staged_[i].ordered;
-    if (page.outcome == Outcome::gone) copy_page(&channel.outbox[page.slot], staged_at(i));
+    if (!is_staged(i)) continue;
+    const uint32_t slot = staged_[i].ordered->slot;
+    copy_page(&channel.outbox[slot], staged_at(i));
+    leaving_.note_copied(slot);
     offer_core();
   }
-  if (channel.removals.reported) return drop_by_moving(channel.removals, drops, first, end);
-  drop(drops, staged_at(first), bytes_of(end - first));
+  if (end != first) leaving_.return_wanted(channel);
+  if (channel.removals.reported) {
+    drop_by_moving(channel.removals, drops, first, end);
+  } else {
+    drop(drops, staged_at(first), bytes_of(end - first));
+  }
+  for (size_t i = first; i < end; ++i) leaving_.let_go(channel, staged_[i].ordered->slot);
+  Departure::settle(evictor);
 }
 
 void PageRemover::spare(PageRange pages) { spared_pages = pages; }
@@ -182,68 +192,61 @@ void PageRemover::discard(channel::Channel& channel, PageRange pages) {
 }
 
 // The daemon sees for itself which pages have moved.
-void PageRemover::migrate_in_place(const channel::Channel& channel, const channel::Order& order,
-                                   uintptr_t staged) const {
+void PageRemover::migrate_in_place(const channel::Channel& channel, const channel::Order& order) const {
   const auto [pages, swapped] = channel.migrations[&order - channel.orders.data()];
   if (must_spare(channel, pages)) return;
+  std::array<std::byte, kPageBytes> unused;
   for (const channel::OrderedPage& page : std::span(order.pages).first(swapped))
-    std::ignore = read_page(staged, address_of(page.slot));
-  if (swapped != 0) empty_or_trap(staged, kPageBytes);
+    std::ignore = read_page(&unused, address_of(page.slot));
   migrate(address_of(pages.first), bytes_of(pages.count));
   end_migration(address_of(pages.first), bytes_of(pages.count));
 }
 
 // The staging area is about to be emptied, so this accounts for each of its places. Afterwards a page that
 // has stayed is at its own address, and nothing writes to one that is gone. Nothing new can take hold of it.
-void PageRemover::settle(size_t first, size_t end) {
+void PageRemover::settle(channel::Channel& channel, size_t first, size_t end) {
   for (size_t i = first; i < end; ++i) {
     if (staged_[i].ordered->outcome == Outcome::stayed) return_uncounted(i);
   }
+  const auto test = [&](size_t from, size_t to) {
+    leaving_.return_wanted(channel);  // The kernel may have put a return off.
+    return any_held(from, to);
+  };
   // The first test is of the whole part, which thereby stays one mapping. A brief hold is worth no search.
-  if (!any_held(first, end, kPartBytes) || !any_held(first, end)) return;
-  for_each_held(
-      first, end, [&](size_t from, size_t to) { return any_held(from, to); },
-      [&](size_t index) { return_held(index); });
+  if (any_held(first, end, kPartBytes) && test(first, end))
+    for_each_held(first, end, test, [&](size_t index) { return_held(index); });
 }
 
 // The kernel may have moved any page that it was asked to, whatever it said. A mapping that lets none return
 // has let none leave, as it cannot change meanwhile. The place then shows zeros.
 void PageRemover::return_uncounted(size_t index) const {
   for (;; sleep_while(Word(), 0, &kNap)) {
-    const Moved back = move_back(index);
+    const Moved back = leaving_.move_back(staged_[index].page, staged_at(index));
     if (back.pages == 1 || (!back.is_put_off() && shows_zeros(staged_at(index)))) return;
   }
 }
 
 // One that the kernel will not move back can only be waited for.
 void PageRemover::return_held(size_t index) {
-  while (staged_[index].moved) {
-    if (move_back(index).pages == 1) {
-      staged_[index].ordered->outcome = Outcome::stayed;
-      return;
-    }
-    if (!any_held(index, index + 1)) return;
+  while (is_staged(index) && !leaving_.keep(staged_[index].ordered->slot) && any_held(index, index + 1))
     sleep_while(Word(), 0, &kPatience);
-  }
 }
 
 bool PageRemover::any_held(size_t first, size_t end, size_t least_bytes) const {
+  if (std::ranges::none_of(std::views::iota(first, end), [&](size_t i) { return is_staged(i); }))
+    return false;
   return may_be_held(staged_at(first), std::max(bytes_of(end - first), least_bytes), [&] {
     for (size_t i = first; i < end; ++i) {
-      if (staged_[i].moved) touch(staged_at(i));
+      if (is_staged(i)) touch(staged_at(i));
     }
     return true;
   });
 }
 
 Moved PageRemover::move_out(uintptr_t from, size_t index, size_t pages) const {
-  return move_pages(staged_at(index), from, pages, mover_for(stagings_userfaultfd_));
-}
-
-// It counts the page only if that is at its own address afterwards.
-Moved PageRemover::move_back(size_t index) const {
-  const Page page = staged_[index].page;
-  return move_to_far_pages(address_of(page), staged_at(index), 1, mover_for(userfaults_->of(page)));
+  return move_pages(staged_at(index), from, pages, [&](kernel::UffdioMove& request) {
+    return sys(SYS_ioctl, stagings_userfaultfd_, kernel::kUffdioMove, &request);
+  });
 }
 
 // One call for all the ranges and the staging area, and since Linux 6.16 one TLB flush. It stops at a range
@@ -287,7 +290,7 @@ void PageRemover::drop_by_moving(channel::Removals& removals, const Drops& drops
   if (end != first) empty_or_trap(staged_at(first), bytes_of(end - first));
 }
 
-void PageRemover::move(Page first, size_t first_staged, Pages pages) {
+void PageRemover::move(channel::Channel& channel, Page first, size_t first_staged, Pages pages) {
   const Departure departure({first, static_cast<uint32_t>(pages.size())}, first_staged / kPlacesEach);
   const uintptr_t source = address_of(first);
   size_t stride = pages.size();  // Halves on refusal, since one move cannot span mappings.
@@ -301,14 +304,14 @@ void PageRemover::move(Page first, size_t first_staged, Pages pages) {
       continue;
     }
     const size_t index = first_staged + next;
-    if (const uint32_t marked = remove_marked({rest.first, free}, staged_at(index), pages.subspan(next))) {
+    if (const uint32_t marked = remove_marked(channel, {rest.first, free}, pages.subspan(next))) {
       next += marked;
       continue;
     }
     const size_t count = std::min<size_t>(stride, userfaults_->first_band({rest.first, free}).count);
     const auto [moved, result] = move_out(source + offset, index, count);
-    report(pages.subspan(next, moved), Outcome::gone);
-    for (Staged& staged : std::span(staged_).subspan(index, moved)) staged.moved = true;
+    for (size_t i = 0; i < moved; ++i)
+      leaving_.add_moved(rest.first + i, staged_at(index + i), pages[next + i]);
     next += moved;
     if (result == -EEXIST) {
       // It has moved uncounted, and settling brings it back. Or a debugger's read has filled its place.
@@ -331,42 +334,46 @@ void PageRemover::move(Page first, size_t first_staged, Pages pages) {
 }
 
 // Deals with as many of the first pages as have a mark, and returns how many.
-uint32_t PageRemover::remove_marked(PageRange pages, uintptr_t staged, Pages ordered) {
+uint32_t PageRemover::remove_marked(channel::Channel& channel, PageRange pages, Pages ordered) {
   const uint32_t zeros = unreachable_zeros_.while_marked(pages, [&](uint32_t count) {
     empty_or_trap(address_of(pages.first), bytes_of(count));
-    report(ordered.first(count), Outcome::gone);  // Their place in the staging area reads as zeros.
+    for (const channel::OrderedPage& page : ordered.first(count)) clear_page(&channel.outbox[page.slot]);
+    for (uint32_t i = 0; i < count; ++i) leaving_.add_copied(pages.first + i, ordered[i]);
   });
   if (zeros != 0) return zeros;
   return read_only_pages_.while_marked(pages, [&](uint32_t count) {
-    report(ordered.first(count), copy_out({pages.first, count}, staged) ? Outcome::gone : Outcome::stayed);
+    if (!copy_out(channel, {pages.first, count}, ordered))
+      return report(ordered.first(count), Outcome::stayed);
+    for (uint32_t i = 0; i < count; ++i) leaving_.add_copied(pages.first + i, ordered[i]);
   });
 }
 
 // Two things can write to a read-only page: /proc/PID/mem, which write protection stops, and I/O that took
 // hold of the page earlier, which the test finds.
-bool PageRemover::copy_out(PageRange pages, uintptr_t staged) const {
+bool PageRemover::copy_out(channel::Channel& channel, PageRange pages, Pages ordered) const {
   const uintptr_t address = address_of(pages.first);
   const size_t bytes = bytes_of(pages.count);
   const auto copy = [&] {
     size_t done = 0;
-    while (done < bytes && read_page(staged + done, address + done)) done += kPageBytes;
-    return done == bytes;
+    while (done < pages.count && read_page(&channel.outbox[ordered[done].slot], address + bytes_of(done)))
+      ++done;
+    return done == pages.count;
   };
   const bool copied =
       set_write_protection(pages, UFFDIO_WRITEPROTECT_MODE_WP) == 0 && !may_be_held(address, bytes, copy);
   end_migration(address, bytes);
-  empty_or_trap(copied ? address : staged, bytes);
+  if (copied) empty_or_trap(address, bytes);
   // They would pass for clean with the next daemon.
   if (!copied && set_write_protection(pages, 0) < 0) __builtin_trap();
   return copied;
 }
 
 // Through /proc, its protection does not matter.
-bool PageRemover::read_page(uintptr_t to, uintptr_t from) const {
+bool PageRemover::read_page(void* to, uintptr_t from) const {
   if (own_memory_ >= 0)
     return std::cmp_equal(sys(SYS_pread64, own_memory_, to, kPageBytes, from), kPageBytes);
   if (sys(SYS_madvise, from, kPageBytes, MADV_POPULATE_READ) < 0) return false;
-  copy_page(reinterpret_cast<void*>(to), from);
+  copy_page(to, from);
   return true;
 }
 

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "client/evictor/core_offers.h"
+#include "client/evictor/leaving_pages.h"
 #include "client/evictor/page_marks.h"
 #include "client/evictor/pauses.h"
 #include "client/evictor/userfaults.h"
@@ -16,6 +17,9 @@ namespace farfence::client {
 // Used only by the evictor thread, whose descriptors it opens, except that assistants carry out orders too.
 class PageRemover {
  public:
+  // The number of the thread that puts wanted pages back: see channel/wanted.h.
+  static constexpr uint32_t kReturner = channel::kEvictors - 1;
+
   MaybeFailure open(uintptr_t arena_address, Userfaults& userfaults, uint32_t own_filters);
   // Once the userfaultfd has been enabled. If that one reports removals, the staging area needs a new one.
   [[nodiscard]] MaybeFailure register_staging(std::optional<int> new_userfaultfd = {});
@@ -26,6 +30,7 @@ class PageRemover {
   [[nodiscard]] bool prepare_for(uint32_t evictor);
   // Fills in the outcomes and the outbox, and leaves `done` to the caller.
   void carry_out(channel::Channel& channel, channel::Order& order, uint32_t evictor);
+  void return_wanted(channel::Channel& channel) { leaving_.return_wanted(channel); }
 
   Pauses& pauses() { return pauses_; }
   [[nodiscard]] long own_pidfd() const { return own_pidfd_; }
@@ -49,7 +54,6 @@ class PageRemover {
   struct Staged {
     Page page;
     channel::OrderedPage* ordered;
-    bool moved;  // The page itself is here, and not a copy or zeros.
   };
 
   // An order's drop steps, and where each one's outcomes go.
@@ -70,17 +74,19 @@ class PageRemover {
 
   [[nodiscard]] uintptr_t address_of(Page page) const { return arena_ + bytes_of(page); }
   void discard(channel::Channel& channel, PageRange pages);
-  void migrate_in_place(const channel::Channel& channel, const channel::Order& order, uintptr_t staged) const;
+  void migrate_in_place(const channel::Channel& channel, const channel::Order& order) const;
   void drop(Drops& drops, uintptr_t staged, size_t staged_bytes) const;
   void drop_by_moving(channel::Removals& removals, const Drops& drops, size_t first, size_t end);
-  void move(Page first, size_t first_staged, Pages pages);
+  void move(channel::Channel& channel, Page first, size_t first_staged, Pages pages);
   [[nodiscard]] Moved move_out(uintptr_t from, size_t index, size_t pages) const;
-  [[nodiscard]] Moved move_back(size_t index) const;
-  uint32_t remove_marked(PageRange pages, uintptr_t staged, Pages ordered);
-  [[nodiscard]] bool copy_out(PageRange pages, uintptr_t staged) const;
-  [[nodiscard]] bool read_page(uintptr_t to, uintptr_t from) const;
+  uint32_t remove_marked(channel::Channel& channel, PageRange pages, Pages ordered);
+  [[nodiscard]] bool copy_out(channel::Channel& channel, PageRange pages, Pages ordered) const;
+  [[nodiscard]] bool read_page(void* to, uintptr_t from) const;
   long set_write_protection(PageRange pages, uint64_t mode) const;
-  void settle(size_t first, size_t end);
+  void settle(channel::Channel& channel, size_t first, size_t end);
+  [[nodiscard]] bool is_staged(size_t index) const {
+    return leaving_.is_staged(staged_[index].ordered->slot);
+  }
   void return_uncounted(size_t index) const;
   void return_held(size_t index);
   [[nodiscard]] bool any_held(size_t first, size_t end, size_t least_bytes = 0) const;
@@ -93,6 +99,7 @@ class PageRemover {
   long own_memory_ = -1;
   PageMarks unreachable_zeros_;
   PageMarks read_only_pages_;
+  LeavingPages leaving_;
   Pauses pauses_;
   std::array<CoreOffers, channel::kEvictors> offers_;
   Word removing_ = 0;                   // The channel names one ordered removal at a time.

@@ -3,6 +3,8 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <linux/seccomp.h>
+#include <poll.h>
 #include <sys/wait.h>
 
 #include <cstring>
@@ -42,7 +44,8 @@ class PageRemoverTest : public testing::Test {
   // Sanitizers make mlock do nothing.
   void lock(Page index) const { ASSERT_EQ(sys(SYS_mlock, page(index), kPageBytes), 0); }
 
-  // Returns, for each page in order: '=' if it stayed, else what its outbox slot holds ('.' for nothing).
+  // Returns, for each page in order: '=' if it stayed, '<' if it returned, else what its outbox slot holds
+  // ('.' for nothing).
   std::string carry_out(std::initializer_list<channel::Step> steps) {
     auto& channel = *channel_.as<channel::Channel>();
     channel.orders[0].step_count = steps.size();
@@ -53,6 +56,7 @@ class PageRemoverTest : public testing::Test {
     for (const channel::OrderedPage& ordered : channel.orders[0].pages) {
       const auto copied = static_cast<char>(channel.outbox.at(ordered.slot).back());
       if (ordered.outcome == channel::Outcome::stayed) report += '=';
+      if (ordered.outcome == channel::Outcome::returned) report += '<';
       if (ordered.outcome == channel::Outcome::gone) report += copied == 0 ? '.' : copied;
     }
     return report;
@@ -83,6 +87,36 @@ class PageRemoverTest : public testing::Test {
     const iovec range{page(index), 1};
     EXPECT_EQ(vmsplice(writer.get(), &range, 1, 0), 1);
     return Fd(ends[0]);
+  }
+
+  // Carries the steps out on another thread, and wants one page of them back as that first makes this call.
+  std::string want_back_at(int call, uint32_t index, std::initializer_list<channel::Step> steps,
+                           const auto& then) {
+    auto& channel = *channel_.as<channel::Channel>();
+    std::promise<int> listener;
+    std::future<std::string> outcome = std::async(std::launch::async, [&] {
+      SeccompProgram filter(SECCOMP_RET_ALLOW);
+      filter.add(call, SECCOMP_RET_USER_NOTIF, {});
+      listener.set_value(
+          static_cast<int>(filter.install(SECCOMP_RET_ALLOW, SECCOMP_FILTER_FLAG_NEW_LISTENER)));
+      return carry_out(steps);
+    });
+    const Fd calls(listener.get_future().get());
+    for (bool is_first = true; outcome.wait_for(std::chrono::milliseconds(1)) != std::future_status::ready;) {
+      seccomp_notif made{};
+      pollfd waiting{.fd = calls.get(), .events = POLLIN};
+      if (poll(&waiting, 1, 0) != 1 || waiting.revents != POLLIN ||
+          ioctl(calls.get(), SECCOMP_IOCTL_NOTIF_RECV, &made) != 0)
+        continue;
+      if (std::exchange(is_first, false)) {
+        channel.wanted.add(100 - index);
+        remover_.return_wanted(channel);
+        then();
+      }
+      seccomp_notif_resp go_on{.id = made.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
+      ioctl(calls.get(), SECCOMP_IOCTL_NOTIF_SEND, &go_on);
+    }
+    return outcome.get();
   }
 
   void report_removals() { channel_.as<channel::Channel>()->removals.reported = true; }
@@ -194,6 +228,28 @@ TEST_F(PageRemoverTest, KeepsAPageThatTheKernelHoldsUntilItLetsGo) {
   ASSERT_EQ(read(reader.get(), &seen, 1), 1);
   EXPECT_EQ(seen, 'x');
   EXPECT_EQ(carry_out({{Action::move, {1, 2}}}), "bc");
+}
+
+TEST_F(PageRemoverTest, APageThatIsWantedDuringTheTestReturnsWithItsHolder) {
+  const Fd reader = hold_in_pipe(2);
+  EXPECT_EQ(want_back_at(SYS_mbind, 1, {{Action::move, {1, 3}}}, [&] { ++*page(2); }), "b<d");
+  EXPECT_EQ(contents(), "a.d.efgh");
+  char seen = 0;
+  ASSERT_EQ(read(reader.get(), &seen, 1), 1);
+  EXPECT_EQ(seen, 'd');
+}
+
+TEST_F(PageRemoverTest, APageThatReturnsHidesNoHeldOne) {
+  const Fd reader = hold_in_pipe(3);
+  EXPECT_EQ(want_back_at(SYS_mbind, 0, {{Action::move, {1, 4}}}, [] {}), "<c=e");
+}
+
+TEST_F(PageRemoverTest, APageThatIsWantedAfterItsCopyReturnsFromTheOutbox) {
+  register_pages();
+  const auto change = [&] { *page(2) += 10; };
+  EXPECT_EQ(want_back_at(SYS_process_madvise, 1, {{Action::move, {1, 3}}, {Action::drop, {7, 1}}}, change),
+            "b<d.");
+  EXPECT_EQ(contents(), "a.m.efg.");
 }
 
 struct Search {

@@ -21,8 +21,25 @@ Instant Evictor::step() {
   if (waiting.size() > 1) ++process_.stage.tally["orders overlap"];
   process_.channel().assistants = waiting.size() - 1;
   const uint32_t index = waiting[process_.stage.dice.below(waiting.size())];
+  return_wanted(index);
   advance(orders[index], progress_[index]);
   return process_.stage.now();
+}
+
+void Evictor::return_wanted(uint32_t order_index) {
+  channel::Channel& channel = process_.channel();
+  channel::Order& order = channel.orders[order_index];
+  std::erase_if(process_.in_outbox, [&](const auto& entry) {
+    const auto& [page, move] = entry;
+    if (move.issued != order.issued || !channel.wanted.has(move.slot) ||
+        process_.memory.install({page, 1}, channel.outbox[move.slot].data(), /*writable=*/true).pages == 0)
+      return false;
+    std::ranges::find(order.pages, move.slot, &channel::OrderedPage::slot)->outcome = Outcome::returned;
+    channel.unprotected.set(page, true);
+    channel.resident.set(page, true);
+    process_.stage.note(process_.name, "a leaving page returns");
+    return true;
+  });
 }
 
 void Evictor::advance(channel::Order& order, Progress& progress) {

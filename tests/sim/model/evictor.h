@@ -20,6 +20,7 @@ class Evictor {
   };
 
   Instant step();
+  void return_wanted(uint32_t order_index);
   void advance(channel::Order& order, Progress& progress);
   void carry_out(const channel::Step& step, channel::Order& order, Progress& progress);
   channel::Outcome evict(Page page, channel::Action action, const channel::Order& order, uint32_t slot);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "host/daemon/bell.h"
+
 namespace farfence::host {
 namespace {
 
@@ -24,12 +26,6 @@ constexpr uint64_t kMostForfeited = 64;  // A fault may wait until so many pages
 constexpr uint32_t kBlockPages = 128;
 constexpr uint64_t kLeftForReplacementOrder = 2048;
 
-// Roughly microseconds of the evictor's time, during which a fault on any page of the order waits.
-// Each separate move flushes the TLB; drops share one flush.
-constexpr unsigned kCostOfDrop = 2;
-constexpr unsigned kCostOfMove = 26;
-constexpr unsigned kOrderBudget = 250;
-constexpr unsigned kHurriedOrderBudget = 2000;
 // A busy process keeps as many frames in hand as it uses while an order queues, is carried out and is
 // written.
 constexpr Duration kTimeToFree = 8ms;
@@ -89,11 +85,17 @@ void Eviction::settle(channel::Order& order, OrderBooks& books, Instant now) {
   const size_t pinned_before = pinned_.size();
   std::vector<Page> made_clean;
   std::vector<Page> dropped;
+  std::vector<Page> awaited;
   dropped.reserve(books.victims.size());
   for (size_t index = 0; index < books.victims.size(); ++index) {
-    const auto [page, dirty, slot, flushed] = books.victims[index];
+    const auto [page, dirty, slot, flushed, wanted] = books.victims[index];
+    const channel::Outcome outcome = order.pages[index].outcome;
+    if (wanted && dirty && outcome != channel::Outcome::returned) awaited.push_back(page);
     if (!flushed) departures_.note(page);
-    if (order.pages[index].outcome != channel::Outcome::gone) {
+    if (outcome == channel::Outcome::returned && dirty) {
+      outbox_.hand_back(slot);
+      context_.admit(page, /*dirty=*/true, Arrival::demanded);
+    } else if (outcome != channel::Outcome::gone) {
       if (dirty) outbox_.hand_back(slot);
       set_aside(page, dirty || context_.table.version(page) == kLostVersion, pinned_);
       retry_pinned_at_ = std::min(retry_pinned_at_, now + kRetryPinned);
@@ -116,6 +118,29 @@ void Eviction::settle(channel::Order& order, OrderBooks& books, Instant now) {
   // No page may be mapped again sooner: a new daemon would settle the order again, and take it for unmapped.
   for (const Page page : dropped) context_.table.set_state(page, PageState::absent);
   for (const Page page : made_clean) show_if_reserved(page);
+  for (const Page page : awaited) context_.space.wake({page, 1});
+}
+
+Eviction::Wish Eviction::want_back(Page page, Instant now) {
+  const std::pair sought(context_.table.state(page) == PageState::moving, page);
+  for (size_t index = 0; index < orders_.size(); ++index) {
+    OrderBooks& books = orders_[index];
+    const auto victim = std::ranges::lower_bound(books.victims, sought, {}, &Victim::rank);
+    if (victim == books.victims.end() || victim->rank() != sought) continue;
+    if (channel::Order& order = context_.channel.orders[index]; order.done == books.issued) {
+      settle(order, books, now);
+      context_.surroundings.wake_for_faults();
+      return Wish::settled;
+    }
+    if (victim->dirty && (victim->flushed || !admits_recall(now))) return Wish::waits;
+    if (!std::exchange(victim->wanted, true)) {
+      if (victim->dirty) context_.channel.wanted.add(victim->slot);
+      ++context_.channel.wanted.bell;
+      wake_futex(context_.channel.wanted.bell);
+    }
+    return victim->dirty ? Wish::made : Wish::waits;
+  }
+  return Wish::waits;
 }
 
 void Eviction::enter(Examiner::Findings findings, Instant now) {
@@ -143,8 +168,7 @@ void Eviction::order_examined_before_fork(Instant now) {
   if (!std::exchange(has_examined_, false) || context_.fork != ForkStage::draining || !may_order() ||
       context_.channel.holds.forking)
     return;
-  choose_victims(std::min<uint64_t>(std::max<int64_t>(shortfall(now), 0), spare_pages()), /*hurried=*/true,
-                 now);
+  choose_victims(std::min<uint64_t>(std::max<int64_t>(shortfall(now), 0), spare_pages()), now);
   put_back_passed_over();
   if (!victims_.empty()) issue_victims();
 }
@@ -160,11 +184,11 @@ bool Eviction::awaits_process() const {
   return awaits_order() || context_.channel.drops.turn == channel::Drops::Turn::process;
 }
 
-// A fault on a page waits until its order has been carried out, so only two queue for the evictors. By the
-// second, the process sees that it needs more of those.
-bool Eviction::may_order(uint32_t count) const {
+// Only two queue for the evictors. By the second, the process sees that it needs more of those. One more must
+// be free, since clean and dirty victims are ordered apart.
+bool Eviction::may_order() const {
   const uint64_t evictors = uint64_t{1} + context_.channel.assistants.load(std::memory_order_relaxed);
-  return busy_ + count <= std::min<uint64_t>(evictors + 2, channel::kOrders);
+  return busy_ < std::min<uint64_t>(evictors + 2, channel::kOrders - 1);
 }
 
 // A flush is no eviction, so a reservation gets the page back at once. It is clean once it is written back.
@@ -302,9 +326,7 @@ Instant Eviction::evict(bool pressed, Instant now) {
     const auto wanted = static_cast<uint64_t>(std::max<int64_t>(shortfall(now), 0));
     const uint64_t spare = spare_pages();
     exhausted_ = spare == 0;
-    const bool hurried =
-        pressed || wanted > frames_to_keep_free() / 3 || turnover_.frames_in(kTimeToFree) > kLargestBatch;
-    choose_victims(std::min(wanted, spare), hurried, now);
+    choose_victims(std::min(wanted, spare), now);
     put_back_passed_over();
     if (!victims_.empty()) {
       last_order_ = now;
@@ -365,7 +387,7 @@ void Eviction::put_back_passed_over() {
   }
 }
 
-void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
+void Eviction::choose_victims(uint64_t count, Instant now) {
   count = std::min<uint64_t>(count, channel::kOrderPages);
   const bool clean_only = seeks_clean_pages(now);
   const bool shared_first = copies_in_turn_ >= kBlockPages;
@@ -374,13 +396,11 @@ void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
   const unsigned most_steps = by_block    ? channel::kOrderSteps - kBlockPages
                               : pausing() ? kStepsForPause
                                           : kMostScatteredSteps;
-  const unsigned budget = pausing() ? UINT_MAX : hurried ? kHurriedOrderBudget : kOrderBudget;
   const uint64_t most_drops = by_block ? most_steps : most_separate_drops();
-  unsigned cost = 0;
+  bool any_dirty = false;
   unsigned steps = 0;
   for (size_t seen = 0; seen < kLongestSearch && victims_.size() < count; ++seen) {
-    if (steps >= most_steps || cost >= budget) return;
-    if (steps >= most_drops && cost == steps * kCostOfDrop) return;
+    if (steps >= most_steps || (steps >= most_drops && !any_dirty)) return;
     if (!may_move_more() && !clean_only) return;
     if (shared_first && copies_in_turn_ == 0 && !victims_.empty()) return;
     const auto page = next_victim(shared_first);
@@ -414,9 +434,8 @@ void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
       passed_over_.push_back(*page);
       continue;
     }
-    const unsigned added = (continues ? 0 : 1) + (by_block ? take_neighbours(*page, count) : 0);
-    steps += added;
-    cost += added * (dirty ? kCostOfMove : kCostOfDrop);
+    steps += (continues ? 0 : 1) + (by_block ? take_neighbours(*page, count) : 0);
+    any_dirty |= dirty;
   }
 }
 
@@ -482,26 +501,17 @@ bool Eviction::take(Page page, PageState state) {
   if (!context_.table.change(page, state, dirty ? PageState::moving : PageState::dropping)) return false;
   context_.habits.on_departure(page, dirty);
   victims_.push_back({.page = page, .dirty = dirty, .slot = dirty ? outbox_.lend() : 0});
+  if (dirty) context_.channel.wanted.remove(victims_.back().slot);
   outbox_memory_.note_lending(outbox_.free_slots());
   return true;
 }
 
-// Each separate move takes as long as dozens of drops, so the clean pages do not wait for many of those.
+// No fault on a clean page may wait for the dirty ones' moves and their test.
 void Eviction::issue_victims() {
-  constexpr size_t kFewMoves = 8;
-  std::ranges::sort(victims_, {}, [](const Victim& victim) { return std::pair(victim.dirty, victim.page); });
-  std::span<const Victim> rest = victims_;
-  const auto clean = static_cast<size_t>(std::ranges::count(rest, false, &Victim::dirty));
-  size_t moves = 0;
-  for (size_t index = clean + 1; index < rest.size(); ++index)
-    moves += rest[index].page != rest[index - 1].page + 1 ? 1 : 0;
-  const bool slow = moves > kFewMoves && !pausing();
-  last_were_mixed_ = clean > kFewMoves && slow;
-  if (clean != 0 && slow && may_order(2)) {
-    issue(rest.first(clean));
-    rest = rest.subspan(clean);
-  }
-  issue(rest);
+  std::ranges::sort(victims_, {}, &Victim::rank);
+  const auto clean = static_cast<size_t>(std::ranges::count(victims_, false, &Victim::dirty));
+  if (clean != 0) issue(std::span(victims_).first(clean));
+  if (clean != victims_.size()) issue(std::span(victims_).subspan(clean));
   victims_.clear();
 }
 

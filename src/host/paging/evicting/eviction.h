@@ -23,11 +23,16 @@ class Eviction {
   [[nodiscard]] bool busy() const { return busy_ != 0; }
   // Enters the outcomes of the orders that have been finished. Returns whether there were any.
   bool settle(Instant now);
+  // For a fault on a page that is under an order: see channel/wanted.h.
+  enum class Wish : uint8_t {
+    settled,  // The order was done, so the page has another state now.
+    made,     // The page's threads will be woken, when it is back or in the outbox.
+    waits,
+  };
+  Wish want_back(Page page, Instant now);
 
   // Whether evict would have something to do.
-  [[nodiscard]] bool is_due(Instant now) const {
-    return may_order(last_were_mixed_ ? 2 : 1) && frames_until_due(now) <= 0;
-  }
+  [[nodiscard]] bool is_due(Instant now) const { return may_order() && frames_until_due(now) <= 0; }
   [[nodiscard]] int64_t frames_until_due(Instant now) const;
   // Orders pages out if too few frames are free, and follows the quota down. Returns when to call again.
   // `pressed` says that a fault waits for a frame.
@@ -74,10 +79,14 @@ class Eviction {
   [[nodiscard]] bool awaits_order() const;
 
   struct Victim {
+    // Of its place in an order.
+    [[nodiscard]] std::pair<bool, Page> rank() const { return {dirty, page}; }
+
     Page page = 0;
     bool dirty = false;
     uint32_t slot = 0;
     bool flushed = false;  // It was only to be made clean.
+    bool wanted = false;
   };
 
   struct OrderBooks {
@@ -93,7 +102,7 @@ class Eviction {
   [[nodiscard]] bool may_examine() const;
   void examine_victims(Instant now);
   [[nodiscard]] size_t free_order() const;
-  [[nodiscard]] bool may_order(uint32_t count = 1) const;
+  [[nodiscard]] bool may_order() const;
   [[nodiscard]] bool pausing() const { return context_.channel.pause.wanted; }
   [[nodiscard]] uint64_t unreserved_frames() const;
   [[nodiscard]] uint64_t frames_to_keep_free() const;
@@ -107,7 +116,7 @@ class Eviction {
   std::optional<Page> next_victim(bool shared_first);
   std::optional<Page> next_shared_page();
   void put_back_passed_over();
-  void choose_victims(uint64_t count, bool hurried, Instant now);
+  void choose_victims(uint64_t count, Instant now);
   void order_probes(Instant now);
   // False if the page is no longer in that state, as when a worker has begun to lift its protection, or if it
   // must be examined first.
@@ -140,7 +149,6 @@ class Eviction {
 
   uint64_t total_admitted_ = 0;  // When it last followed the quota.
   Instant last_order_{};
-  bool last_were_mixed_ = false;  // Many clean and dirty victims, so the next will want two orders as well.
   Instant pressed_until_{};
   uint64_t copies_in_turn_ = 0;  // How many more of a child's own pages than of its others have lately left.
 

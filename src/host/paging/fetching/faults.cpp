@@ -133,8 +133,10 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
       // Zeros wake their waiters, whether or not they can be mapped.
       return !fault.protection && context_.table.version(page) == 0;
     case PageState::dropping:
-    case PageState::moving:
-      return false;
+    case PageState::moving: {
+      const Eviction::Wish wish = eviction_.want_back(page, now);
+      return wish == Eviction::Wish::settled ? try_serve(fault, now) : wish == Eviction::Wish::made;
+    }
     default:
       return serve_mapped(fault, state, now);
   }
