@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from engines import Podman, Runc, annotations_of, make_image
+from engines import Podman, Runc, annotations_of, dockers_profile, make_image
 from local_cluster import BUILD, MiB, execute
 
 PROGRAMS = BUILD / "tests" / "programs"
@@ -39,8 +39,14 @@ def runc(cluster):
         yield engine
 
 
+@pytest.fixture(scope="module")
+def downloaded_profile():
+    """Its scope puts it before the cluster, whose network has no way out."""
+    dockers_profile()
+
+
 @pytest.fixture
-def podman(cluster):
+def podman(downloaded_profile, cluster):
     with Podman(cluster) as engine:
         yield engine
 
