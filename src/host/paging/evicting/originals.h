@@ -17,21 +17,29 @@ namespace farfence::host {
 // See journal/unchanged-pages.md.
 class Originals {
  public:
-  // For a page that is about to be entered as mapped. Notes take up to a 256th of the `quota`.
-  void note(Page page, const Seal& seal, uint64_t quota) {
-    const auto places = static_cast<uint32_t>(std::bit_floor(std::clamp(quota, kFewestNotes, kMostNotes)));
-    if (places > places_.load(kRelaxed)) places_.store(places, kRelaxed);
+  // A page's need of its note.
+  enum class Need : uint8_t { none, if_written, dirty };
+
+  // For a page that is about to be entered as mapped. It takes the place of the note that is least needed.
+  // There are one or two places for each frame of the `quota`.
+  void note(Page page, const Seal& seal, uint64_t quota, const std::invocable<Page> auto& need_of) {
+    const auto rows =
+        static_cast<uint32_t>(std::bit_ceil(std::clamp(quota / kPlaces, kFewestRows, kMostRows)));
+    if (rows > rows_.load(kRelaxed)) rows_.store(rows, kRelaxed);
+    Note* place = find(page);
+    if (place == nullptr)
+      place = &least_needed(row_of(page), /*first=*/static_cast<size_t>(seal.back()), need_of);
     const Words words = words_for(page, seal);
-    for (size_t index = 0; index < words.size(); ++index) place_of(page)[index].store(words[index], kRelaxed);
+    place->head.store(words[0], kRelaxed);
+    place->tail.store(words[1], kRelaxed);
   }
 
   // Whether `has` could be true, with the right seal.
-  [[nodiscard]] bool may_have(Page page) const {
-    return static_cast<uint32_t>(place_of(page)[1].load(kRelaxed)) == name_of(page);
-  }
+  [[nodiscard]] bool may_have(Page page) const { return find(page) != nullptr; }
   [[nodiscard]] bool has(Page page, const Seal& seal) const {
-    const Place& place = place_of(page);
-    return Words{place[0].load(kRelaxed), place[1].load(kRelaxed)} == words_for(page, seal);
+    const Note* const note = find(page);
+    return note != nullptr &&
+           Words{note->head.load(kRelaxed), note->tail.load(kRelaxed)} == words_for(page, seal);
   }
 
   // After the pages' states have been read, so that no note of a page that was found dirty is later.
@@ -39,31 +47,49 @@ class Originals {
 
  private:
   static constexpr auto kRelaxed = std::memory_order_relaxed;
-  static constexpr uint64_t kFewestNotes = 1 << 8;
-  static constexpr uint64_t kMostNotes = 1 << 20;  // Most pages that leave have come lately.
+  static constexpr uint64_t kPlaces = 8;  // In a row.
+  static constexpr uint64_t kFewestRows = 32;
+  static constexpr uint64_t kMostRows = 1 << 17;  // 16 MiB. Most pages that leave have come lately.
 
-  // The page's name, under the 96 bits of its seal that are its nonce too.
+  // The page's number plus one, and the 96 bits of its seal that are its nonce too.
+  struct Note {
+    [[nodiscard]] Page page() const { return static_cast<Page>(tail.load(kRelaxed)) - 1; }
+
+    std::atomic<uint64_t> head;
+    std::atomic<uint64_t> tail;
+  };
   using Words = std::array<uint64_t, 2>;
-  using Place = std::array<std::atomic<uint64_t>, 2>;
+  using Row = std::array<Note, kPlaces>;
 
-  // It changes whenever the extent's notes are forgotten.
-  [[nodiscard]] uint32_t name_of(Page page) const {
-    return ~page - (forgettings(extent_of(page)) * 0x9e3779b9);
+  static Note& least_needed(Row& row, size_t first, const auto& need_of) {
+    std::pair<Need, Note*> least{Need::dirty, &row[first % kPlaces]};
+    for (size_t step = 0; step < kPlaces && least.first != Need::none; ++step) {
+      Note& note = row[(first + step) % kPlaces];
+      const Page page = note.page();
+      if (const Need need = page < kArenaPages ? need_of(page) : Need::none; need < least.first)
+        least = {need, &note};
+    }
+    return *least.second;
   }
+
+  // They change whenever the extent's notes are forgotten.
   [[nodiscard]] Words words_for(Page page, const Seal& seal) const {
     const auto words = std::bit_cast<Words>(seal);
-    return {words[0], words[1] << 32 | name_of(page)};
+    return {words[0] + forgettings(extent_of(page)), words[1] << 32 | (page + 1)};
   }
-  [[nodiscard]] Place& place_of(Page page) const {
-    return notes_.as<Place>()[page & (places_.load(kRelaxed) - 1)];
+  [[nodiscard]] Note* find(Page page) const {
+    Row& row = row_of(page);
+    Note* const found = std::ranges::find(row, page, &Note::page);
+    return found == row.end() ? nullptr : found;
   }
-  [[nodiscard]] std::atomic<uint32_t>& forgettings(Extent extent) const {
-    return forgettings_.as<std::atomic<uint32_t>>()[extent];
+  [[nodiscard]] Row& row_of(Page page) const { return notes_.as<Row>()[page & (rows_.load(kRelaxed) - 1)]; }
+  [[nodiscard]] std::atomic<uint64_t>& forgettings(Extent extent) const {
+    return forgettings_.as<std::atomic<uint64_t>>()[extent];
   }
 
-  Mapping notes_ = Mapping::zeroed(kMostNotes * sizeof(Place));
-  Mapping forgettings_ = Mapping::zeroed(kArenaExtents * sizeof(uint32_t));
-  std::atomic<uint32_t> places_ = kFewestNotes;  // A power of two.
+  Mapping notes_ = Mapping::zeroed(kMostRows * sizeof(Row));
+  Mapping forgettings_ = Mapping::zeroed(kArenaExtents * sizeof(uint64_t));
+  std::atomic<uint32_t> rows_ = kFewestRows;  // A power of two.
 };
 
 }  // namespace farfence::host

@@ -121,6 +121,11 @@ void PlainLoader::claim_page(Page page, wire::Version version, const std::byte* 
 void PlainLoader::finish(const Delivery& delivery, Instant now) {
   PageTable& table = context_.table;
   const uint64_t quota = context_.frames.target();
+  const auto need_of = [&](Page page) {
+    using Need = Originals::Need;
+    const PageState state = table.state(page);
+    return is_newer_here(state) ? Need::dirty : is_mapped(state) ? Need::if_written : Need::none;
+  };
   for (const Delivery::Item& item : delivery.items) {
     if (item.fate == Fate::refused || item.fate == Fate::outdated) {
       table.set_state(item.page, PageState::absent);
@@ -130,7 +135,7 @@ void PlainLoader::finish(const Delivery& delivery, Instant now) {
     const bool only_copy = table.lost() != 0 && table.version(item.page) == kLostVersion;
     if (only_copy) table.set_version(item.page, item.version);
     if (only_copy && context_.channel.holds.forking) context_.sole_copy_under_fork = true;
-    if (item.version != 0 && !only_copy) table.originals.note(item.page, item.seal, quota);
+    if (item.version != 0 && !only_copy) table.originals.note(item.page, item.seal, quota, need_of);
     const bool dirty = item.writable || only_copy || item.fate == Fate::was_present;
     table.set_state(item.page, dirty ? PageState::dirty : PageState::clean, /*unlisted=*/true);
     context_.log.add({.time = now,
