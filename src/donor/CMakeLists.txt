@@ -4,7 +4,7 @@ pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
 add_library(farfence_donor STATIC
   commands.cpp copier.cpp credit.cpp directory.cpp donor.cpp donor_daemon.cpp joining.cpp rescuer.cpp server.cpp
   store_watch.cpp syncer.cpp taker.cpp auditor.cpp store/audits.cpp
-  backlog.cpp demand.cpp readers.cpp keeper.cpp streams.cpp trustee.cpp
+  backlog.cpp demand.cpp readers.cpp stand_in.cpp keeper.cpp streams.cpp trustee.cpp
   store/body.cpp store/catalog.cpp store/file_names.cpp store/free_memory.cpp store/layout.cpp store/loss_log.cpp
   store/migration.cpp store/rescues.cpp store/sizing.cpp store/store.cpp store/store_file.cpp store/tables.cpp
   store/steps.cpp store/tmpfs_medium.cpp)

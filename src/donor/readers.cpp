@@ -81,6 +81,12 @@ Readers::Readers(const Options& options, net::Listener& listener, Crowding& crow
       count_changed_(count_changed),
       saturation_(saturation),
       serve_(std::move(serve)) {
+  if (options.traffic == Traffic::urgent && options.spin != Duration()) {
+    stand_in_.emplace(listener, crowding,
+                      [this](net::ListenerPort& port, const net::Request& read, Instant now) {
+                        serve_(port, read, Traffic::urgent, now);
+                      });
+  }
   start_thread();
 }
 
@@ -102,6 +108,7 @@ void Readers::try_to_start_thread() try {
 
 // Threads start one after another, and each gets requests only once it has a heap.
 void Readers::follow_load() try {
+  if (stand_in_ && has_read_) stand_in_->start();
   if (wanted_ == sharing_) return;
   const size_t wanted = std::min<size_t>(wanted_, most_threads(options_.traffic));
   if (threads_.size() < wanted && threads_.size() == working_) try_to_start_thread();
@@ -144,14 +151,17 @@ void Readers::work(size_t index) {
       wanted_ = count.wanted(began);
       count_changed_.set();
     }
+    if (stand_in_) stand_in_->note_step(index, began);
     const auto request = intake.next();
     const Instant now = clock_now();
     if (request) {
       if (serve_(*port, *request, options_.traffic, now) == wire::Kind::read) {
         spinner.spin_for(spin_after(*request, now), now);
         if (index == 0) latest.remember(*request);
+        if (!has_read_ && !has_read_.exchange(true)) count_changed_.set();
       }
     } else if (!may_spin(index, now) || !spinner.spin_once()) {
+      if (stand_in_) stand_in_->note_sleep(index);
       net::wait_readable({port->fd(), stopped_.fd()},
                          step.limit(std::min(port->next_due(), count.next_due())));
     } else if (latest.rehearsal() && sharing_ == 1 && port->next_due() == kNever &&

@@ -6,6 +6,7 @@
 
 #include <fstream>
 #include <map>
+#include <semaphore>
 
 #include "donor/backlog.h"
 #include "donor/thread_count.h"
@@ -96,6 +97,27 @@ TEST_F(Reading, AQuietHostDoesNotWaitBehindAFlood) {
                         });
   ASSERT_TRUE(net::eventually([&] { return quiet_hosts_place != 0 && served == kFlood + 1; }));
   EXPECT_LT(quiet_hosts_place, kFlood / 2);
+}
+
+TEST_F(Reading, AReaderThatHasStoppedKeepsOnlyTheRequestInItsHand) {
+  net::TestCaller host;
+  ASSERT_TRUE(connect(host));
+  std::binary_semaphore goes_on(0);
+  Readers readers({Traffic::urgent, "reader", Precedence::ordinary, 1, /*spin=*/1ms}, *listener, crowding,
+                  count_changed, saturation,
+                  [&](net::ListenerPort&, const net::Request& request, Traffic, Instant) {
+                    ++served;
+                    if (wire::header_of(request.message).id == 2) goes_on.acquire();
+                    return wire::Kind::read;
+                  });
+  for (uint64_t id = 1; id <= 2; ++id) {
+    send(host, Traffic::urgent, id);
+    EXPECT_TRUE(net::eventually([&] { return served == id; }));
+  }
+  readers.follow_load();
+  for (uint64_t id = 3; id <= 50; ++id) send(host, Traffic::urgent, id);
+  EXPECT_TRUE(net::eventually([&] { return served == 50; }));
+  goes_on.release();
 }
 
 // Its stack stands in for whatever takes the room after that has been checked.

@@ -47,6 +47,7 @@ class PoolMember : public TurnQueue::Place {
   std::atomic<bool> watched_ = false;
 
   alignas(64) std::atomic<uint64_t> seen_mark_ = 0;
+  std::atomic<Instant> watched_timer_ = kNever;  // It may be early.
   alignas(64) Visitors visitors_;
   std::atomic<Instant> visited_at_{};
   std::array<std::byte, 48> padding_ [[maybe_unused]]{};  // Pollers read what a subclass adds.

@@ -124,7 +124,8 @@ void Pool::wake_for_due_turn(Instant now) {
 Pool::Signals Pool::look_for_work(Worker& worker, Instant now) {
   Signals found;
   ++worker.scans_;
-  if (const PoolMember* hinted = watched_.take_next(worker.scan_from_)) found.push_back({hinted->number_});
+  if (const PoolMember* hinted = watched_.take_next(worker.scan_from_, now))
+    found.push_back({hinted->number_});
   ++worker.scans_;
   if (worker.polling_ && now - worker.listened_at_ < (found.empty() ? kListenEvery : kListenWhenBusyEvery))
     return found;
@@ -210,7 +211,7 @@ void Pool::end_visit(Worker& worker, PoolMember& member, Instant began) {
   member.visited_at_.store(now, kRelaxed);
   member.count_visit(cost, now);
   if (now >= next_due_.load(kRelaxed)) TurnQueue::charge(member, cost);  // Time that nobody wanted is free.
-  if (member.timer_is_late() || !member.visitors_.try_leave()) {
+  if ((!WatchList::set_timer(member) && member.timer_is_late()) || !member.visitors_.try_leave()) {
     const std::lock_guard lock(mutex_);
     member.visitors_.leave();
     queue_.update_timer(member);
@@ -230,7 +231,10 @@ Pool::Rest Pool::rest(Worker& worker, bool may_spin) {
   const Instant now = system_.now();
   follow_load_unless_locked(now);
   // A worker that goes on polling or lingering needs no lock.
-  const auto polls = [&] { return may_spin && worker.on_duty_ && worth_polling_; };
+  const auto polls = [&] {
+    const bool no_other_polls = roster_.polling() == (worker.polling_ ? 1 : 0);
+    return worker.on_duty_ && worth_polling_ && (may_spin || (settings_.keeps_a_poller && no_other_polls));
+  };
   if (polls() && worker.polling_) return {};
   const bool lingers = may_spin && worker.on_duty_ && now - worker.worked_at_ < settings_.linger;
   if (lingers && !worker.polling_ && !worth_polling_) return {};
@@ -240,6 +244,7 @@ Pool::Rest Pool::rest(Worker& worker, bool may_spin) {
   set_held_up(worker, false, now, rings);
   roster_.set_polling(worker, polls());
   if (worker.polling_) return {};
+  if (roster_.polling() == 0) stop_watching([](const PoolMember&) { return true; });
   if (!worker.on_duty_) {
     roster_.set_asleep(worker, true);
     if (roster_.all_asleep() && (queue_.next_due() < roster_.next_waking() || !roster_.any_listens()))
@@ -249,7 +254,6 @@ Pool::Rest Pool::rest(Worker& worker, bool may_spin) {
     roster_.retire(worker);
     return {.retire = true};
   }
-  if (roster_.polling() == 0) stop_watching([](const PoolMember&) { return true; });
   queue_.update_first_timer();
   publish();
   return queue_.next_due() <= now ? Rest() : fall_asleep_on_duty(worker, now);
@@ -343,6 +347,10 @@ void Pool::supervise(Instant now) {
     Rings rings;
     const std::lock_guard lock(mutex_);
     if (!is_overdue()) continue;
+    // It may have taken the member's signals, or sent a read whose timer it has yet to set.
+    if (PoolMember* const member = worker->held_up_ ? nullptr : find(visiting))
+      make_ready(*member, kAllStripes);
+    publish();
     set_held_up(*worker, true, now, rings);
     if (blocked) set_blocked_in(*worker, visiting);
     worker->look_again_at_ =

@@ -32,6 +32,7 @@ class Pool {
     Duration patience{};                         // With a worker that is not seen.
     Duration linger{};                           // How long a worker on duty stays awake after its last work.
     double polls_from = INFINITY;  // With this many visits a second, it stays awake all the time.
+    bool keeps_a_poller = false;   // One does so even if other threads want its core.
   };
 
   struct Signal {

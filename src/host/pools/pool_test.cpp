@@ -227,6 +227,90 @@ TEST_F(OnePool, PollsForHintsOnlyWhileTheLoadIsWorthACore) {
   EXPECT_TRUE(pool.rest(first, true).sleep);
 }
 
+// Its misses are frequent enough for polling, and keep two workers on duty.
+class PollingPool : public testing::Test {
+ protected:
+  PollingPool() {
+    pool.add(first);
+    pool.add(second);
+    pool.add(service, 1);
+    for (int miss = 0; miss < 200; ++miss) {
+      pool.wake(service);
+      while (pool.step(first) || pool.step(second)) continue;
+      system.time += 50us;
+      for (FakeWorker* worker : {&first, &second}) pool.rest(*worker, true);
+    }
+    service.turns = 0;
+  }
+
+  FakeSystem system;
+  Pool pool{{.staffing = {.most = 2, .margin = 100},
+             .memory = 1s,
+             .patience = 100us,
+             .polls_from = 500,
+             .keeps_a_poller = true},
+            system};
+  FakeWorker first;
+  FakeWorker second;
+  RunTerms run;
+  FakeMember service{run, system};
+};
+
+TEST_F(PollingPool, OnePollsWithNoCoreToSpareForAsLongAsMissesGoOn) {
+  ASSERT_EQ(pool.polling(), 2U);
+  EXPECT_TRUE(pool.rest(first, false).sleep);
+  EXPECT_FALSE(pool.rest(second, false).sleep);
+  EXPECT_TRUE(service.watched());
+  system.time += 900ms;
+  pool.rest(second, false);
+  EXPECT_EQ(pool.polling(), 0U);
+}
+
+TEST_F(PollingPool, AWatchedProcessGetsOneTurnWhenItIsDue) {
+  const auto reply_and_want = [&](Instant turn_at) {
+    service.wants_turn_at = turn_at;
+    first.replies_for = {1};
+    ASSERT_TRUE(pool.step(first));
+  };
+  const auto turns_after = [&](Duration time) {
+    system.time += time;
+    while (pool.step(second) || pool.step(first)) continue;
+    return service.turns;
+  };
+  reply_and_want(system.time + 30us);
+  reply_and_want(system.time + 60us);
+  EXPECT_EQ(turns_after(40us), 0);
+  service.meanwhile = [&] { service.wants_turn_at = kNever; };
+  EXPECT_EQ(turns_after(20us), 1);
+  EXPECT_EQ(turns_after(20us), 1);
+}
+
+TEST_F(PollingPool, ATimerOutlastsThePolling) {
+  const Instant due = service.wants_turn_at = system.time + 2s;
+  first.replies_for = {1};
+  ASSERT_TRUE(pool.step(first));
+  system.time += 900ms;
+  for (FakeWorker* worker : {&first, &second}) pool.rest(*worker, false);
+  while (pool.step(first) || pool.step(second)) continue;
+  ASSERT_EQ(pool.polling(), 0U);
+  EXPECT_EQ(std::min(pool.rest(first, false).until, pool.rest(second, false).until), due);
+}
+
+TEST_F(PollingPool, AnotherWorkerSetsTheTimerOfOneThatLosesItsCore) {
+  first.blocked = false;
+  service.meanwhile = [&] {
+    service.wants_turn_at = system.time + 150us;  // It has sent a read.
+    system.time += 101us;
+    while (pool.step(second)) continue;
+    const int turns = service.turns;
+    system.time += 50us;
+    EXPECT_TRUE(pool.step(second));
+    EXPECT_EQ(service.turns, turns + 1);
+  };
+  ++service.hints;
+  EXPECT_TRUE(pool.step(first));
+}
+
 TEST_F(OnePool, ScansBesideServicesGetMoreWorkersOnlyWhileMarksWork) {
   Pool scans({.staffing = {.most = 8, .margin = 1},
               .beside_services = {.most = 1, .margin = 1},

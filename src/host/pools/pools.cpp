@@ -25,14 +25,16 @@ Pool::Settings settings_for(Job job, Pools::Cores cores) {
               .memory = 100ms,
               .patience = kShortVisit,
               .linger = linger,
-              .polls_from = from_misses(250)};
+              .polls_from = from_misses(250),
+              .keeps_a_poller = true};
     case Job::busy_service_faults:
       return {.staffing = {.most = for_faults, .margin = 1.1},
               .beside_services = {.most = for_faults - for_faults / 4, .margin = 0.5},
               .memory = 20ms,
               .patience = kLongVisit,
               .linger = linger,
-              .polls_from = from_misses(2000)};
+              .polls_from = from_misses(2000),
+              .keeps_a_poller = true};
     case Job::batch_faults:
       return {.staffing = {.most = for_faults, .margin = 1.1},
               .beside_services = {.most = std::min(std::max(cores.all / 6, 2U), for_faults), .margin = 0.25},

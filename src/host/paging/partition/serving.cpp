@@ -2,16 +2,10 @@
 
 #include <algorithm>
 
+#include "base/bring_forward.h"
 #include "host/paging/partition/rebuild.h"
 
 namespace farfence::host {
-namespace {
-
-void bring_forward(std::atomic<Instant>& time, Instant to) {
-  for (Instant was = time; to < was && !time.compare_exchange_weak(was, to);) continue;
-}
-
-}  // namespace
 
 void Serving::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
   prefetch_for_write(&core_.context.gate);
@@ -30,6 +24,7 @@ void Serving::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
   });
   core_.frame_queue.release(turns);
   tend_frame_queue();
+  note_hedges(errands);
   run(errands, lane, now);
   core_.context.count_faults(faults);
   const bool all_plain = (any || turns != 0) && rest.empty() && !core_.plain.any_waiting;
@@ -47,13 +42,15 @@ void Serving::tend_frame_queue() {
   if (core_.frame_queue.needs_eviction()) core_.context.surroundings.wake_for_upkeep();
 }
 
+// Before the reads leave. This worker may then lose its core, and their replies with it.
+void Serving::note_hedges(const Errands& errands) {
+  if (errands.missed.empty()) return;
+  if (core_.context.table.count(PageState::loading) <= errands.missed.size()) hedge_due_ = errands.hedge_due;
+  bring_forward(hedge_due_, errands.hedge_due);
+}
+
 bool Serving::leave_log_to_upkeep(const Errands& errands, Instant now) {
   if (!core_.context.log_duty.is_upkeeps(errands.missed)) return false;
-  if (!errands.missed.empty()) {
-    if (core_.context.table.count(PageState::loading) <= errands.missed.size())
-      hedge_due_ = errands.hedge_due;
-    bring_forward(hedge_due_, errands.hedge_due);
-  }
   if (core_.context.log_duty.take_call_for_upkeep(core_.context.misses))
     core_.context.surroundings.wake_for_upkeep();
   return now < due();

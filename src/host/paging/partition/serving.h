@@ -19,6 +19,7 @@ class Serving {
 
   bool leave_log_to_upkeep(const Errands& errands, Instant now);
   void tend_frame_queue();
+  void note_hedges(const Errands& errands);
   bool wait_if_overdue(Lock& lock, Instant now);
   void serve_rest(FaultList& faults, Lane& lane, Lock& lock, Instant now);
   void run(Errands& errands, Lane& lane, Instant now);
