@@ -13,6 +13,8 @@ constexpr PageRange kWholeArena{0, kArenaPages};
 // in the page tables, which raise SIGSEGV too but add no mapping.
 constexpr size_t kMostRegionsAsMappings = 8192;
 
+constexpr Usage kFilledFree{.backed = true, .unreachable_zeros = true};
+
 // Whether the daemon may fill such pages as writable ones.
 bool is_writable(Usage usage) { return (usage.protection & PROT_WRITE) != 0 || usage.unreachable_zeros; }
 
@@ -117,6 +119,32 @@ std::optional<PageRange> Arena::find_place(size_t bytes) {
   return std::nullopt;
 }
 
+PageRange Arena::fill_free(uint32_t count) {
+  const std::optional<PageRange> pages = has_guards_ ? std::nullopt : regions_.find_free(count);
+  if (!pages || commitment_.back(*pages) != FARFENCE_OK) return {};
+  lowest_ = std::min(lowest_, pages->first);
+  regions_.assign(*pages, kFilledFree);
+  if (!host_.evictor.unreachable_zeros().mark(*pages)) return unmap(*pages), PageRange{};
+  mark_writable(*pages, true);
+  host_.call(channel::Call::fill, *pages);
+  return *pages;
+}
+
+bool Arena::map_filled(PageRange pages) {
+  const auto is_taken = [](const Region& region) { return region.usage != kFilledFree; };
+  if (regions_.any_of(pages, is_taken) || on_pages(SYS_mprotect, pages, kReadWrite) < 0)
+    return stop_filling_free(pages), false;
+  host_.evictor.unreachable_zeros().unmark(pages);
+  regions_.assign(pages, {Usage::Kind::far, kReadWrite, /*backed=*/true});
+  return true;
+}
+
+void Arena::stop_filling_free(PageRange pages) {
+  regions_.for_each(pages, [&](const Region& region) {
+    if (region.usage == kFilledFree) unmap(region.pages);
+  });
+}
+
 // If the pages have contents to lose, free pages are tried.
 bool Arena::kernel_would_open(PageRange pages) const {
   bool has_contents = false;
@@ -208,8 +236,10 @@ long Arena::change_protection(PageRange pages, int protection) const {
 void Arena::prepare_for_no_writing(PageRange pages, int protection) {
   if (regions_.any_of(pages, [](const Region& region) { return is_writable(region.usage); })) {
     mark_writable(pages, false);
-    if (!may_be_dirty(host_.evictor.channel(), pages) || brief_protections_.on_taking_writing(pages) ||
-        write_back(pages))
+    const channel::Channel& channel = host_.evictor.channel();
+    const bool can_leave = (protection & PROT_READ) != 0;
+    if (!may_be_dirty(channel, pages) || (can_leave && are_dirty_in_long_runs(channel, pages)) ||
+        brief_protections_.on_taking_writing(pages, can_leave) || write_back(pages))
       return;
   }
   if ((protection & PROT_READ) != 0) return;

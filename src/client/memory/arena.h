@@ -1,6 +1,7 @@
 // The addresses of far memory: one mapping that is never returned to the kernel, so that a late order cannot
 // hit unrelated memory. Mapping and unmapping inside it are changes of protection and of bookkeeping.
 //
+// - Free pages are not backed, unless they are being filled for a mapping to come.
 // - Pages that are not backed hold no data, here or on donors, so they read as zeros once mapped.
 // - The daemon knows of no foreign page, and cannot install one.
 // - Other threads see a call as one step, since their faults are held until it ends.
@@ -95,6 +96,14 @@ class Arena {
   [[nodiscard]] bool lacks_room(Page page) const { return commitment_.lacks_room(page); }
   // A place for a new mapping. If there is none, the refusal is told and counted.
   std::optional<PageRange> find_place(size_t bytes);
+
+  // Has the daemon fill so many free pages with zeros. They stay free, but are no place that is found. Empty if
+  // that cannot be done.
+  PageRange fill_free(uint32_t count);
+  // Maps such pages, readable and writable. False if some other mapping has taken their place since.
+  bool map_filled(PageRange pages);
+  void stop_filling_free(PageRange pages);
+  [[nodiscard]] uint64_t quota() const { return host_.evictor.channel().statistics.quota_pages; }
 
   // For far pages.
   farfence_error protect(PageRange pages, int protection);

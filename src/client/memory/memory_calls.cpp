@@ -107,10 +107,7 @@ long MemoryCalls::mmap(uintptr_t address, size_t bytes, int protection, int flag
   const Span wanted = span_of(address, bytes);
   const bool vacant = wanted.wholly_inside() && arena_.regions().all_free(wanted.inside);
 
-  if ((flags & kFixed) == 0 && !vacant && far && new_mappings_far_) {
-    const auto found = arena_.find_place(bytes);
-    return found ? map_far(span_of(*found), protection, flags) : -ENOMEM;
-  }
+  if ((flags & kFixed) == 0 && !vacant && far && new_mappings_far_) return map_anywhere(bytes, protection, flags);
   if ((flags & kFixed) == 0 ? !vacant : wanted.outside())
     return sys_mmap(address, bytes, protection, flags, fd, offset);
   if ((flags & MAP_FIXED_NOREPLACE) != 0 && !vacant) return -EEXIST;
@@ -123,6 +120,18 @@ long MemoryCalls::mmap(uintptr_t address, size_t bytes, int protection, int flag
   const long result = move_local_mapping(span_of(local, bytes), wanted, MREMAP_MAYMOVE | MREMAP_FIXED);
   if (result < 0) sys(SYS_munmap, local, bytes);
   return result;
+}
+
+long MemoryCalls::map_anywhere(size_t bytes, int protection, int flags) {
+  const bool is_plain = protection == kReadWrite && (flags & MAP_LOCKED) == 0 && bytes <= kArenaBytes;
+  std::optional<PageRange> pages = is_plain ? brief_mappings_.map(pages_for(bytes)) : std::nullopt;
+  if (!pages) {
+    pages = arena_.find_place(bytes);
+    if (const long result = pages ? map_far(span_of(*pages), protection, flags) : -ENOMEM; result < 0)
+      return result;
+  }
+  if (is_plain) brief_mappings_.note_mapping(*pages);
+  return static_cast<long>(arena_.address_of(pages->first));
 }
 
 // MAP_POPULATE is a hint, and is not taken.
@@ -173,6 +182,7 @@ long MemoryCalls::move_local_mapping(const Span& from, const Span& to, int flags
 long MemoryCalls::munmap(uintptr_t address, size_t bytes) {
   const Span span = span_of(address, bytes);
   if (span.outside()) return sys(SYS_munmap, address, bytes);
+  brief_mappings_.note_unmapping(span.inside);
   if (const long result = unmap_inside(span.inside); result < 0) return result;
   const Span inside = span_of(span.inside);
   if (address < inside.address) sys(SYS_munmap, address, inside.address - address);

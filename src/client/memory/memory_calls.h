@@ -2,7 +2,7 @@
 // failure. Whatever lies outside the arena, or is foreign, is passed on to the kernel.
 #pragma once
 
-#include "client/memory/arena.h"
+#include "client/memory/brief_mappings.h"
 
 namespace farfence::client {
 
@@ -56,6 +56,7 @@ class MemoryCalls {
   template <typename Serve, typename Forward>
   long for_each_part(const Span& span, Serve serve, Forward forward, AtHole at_hole = AtHole::stop);
 
+  long map_anywhere(size_t bytes, int protection, int flags);
   long map_far(const Span& span, int protection, int flags);
   long move_local_mapping(const Span& from, const Span& to, int flags);
   long unmap_inside(PageRange pages);
@@ -74,6 +75,7 @@ class MemoryCalls {
   [[nodiscard]] bool make_movable(PageRange pages, int protection);
 
   Arena& arena_;
+  BriefMappings brief_mappings_{arena_};
   bool new_mappings_far_ = false;
 };
 

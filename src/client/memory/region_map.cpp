@@ -43,13 +43,13 @@ std::optional<PageRange> RegionMap::find_free(uint32_t count) const {
 
 RegionMap::Place RegionMap::insert(Place next, const Region& region) {
   if (region.pages.count == 0) return next;
-  if (region.usage.is_free()) holes_.emplace(region.pages.count, region.pages.first);
+  if (region.usage.is_hole()) holes_.emplace(region.pages.count, region.pages.first);
   return regions_.emplace_hint(next, region.pages.first, region);
 }
 
 RegionMap::Place RegionMap::erase(Place place) {
   const Region& region = place->second;
-  if (region.usage.is_free()) holes_.erase({region.pages.count, region.pages.first});
+  if (region.usage.is_hole()) holes_.erase({region.pages.count, region.pages.first});
   return regions_.erase(place);
 }
 

@@ -19,7 +19,7 @@ struct Usage {
   };
 
   Kind kind = Kind::free;
-  // The rest is for far pages only.
+  // The rest is for far pages, and for free ones that are filled ahead.
   uint8_t protection = 0;  // But see Arena::fill_ahead_as_writable.
   bool backed = false;     // May hold data, so its extents are committed. True of all accessible pages.
   bool locked = false;
@@ -29,6 +29,7 @@ struct Usage {
   bool unreachable_zeros = false;  // Inaccessible and empty, but filled ahead like writable pages.
 
   [[nodiscard]] bool is_free() const { return kind == Kind::free; }
+  [[nodiscard]] bool is_hole() const { return is_free() && !backed; }
   [[nodiscard]] bool is_far() const { return kind == Kind::far; }
   [[nodiscard]] bool is_foreign() const { return kind == Kind::foreign; }
   bool operator==(const Usage&) const = default;

@@ -104,9 +104,22 @@ bool may_be_dirty(const channel::Channel& channel, PageRange pages) {
   });
 }
 
-bool BriefProtections::on_taking_writing(PageRange pages) {
+bool are_dirty_in_long_runs(const channel::Channel& channel, PageRange pages) {
+  constexpr uint32_t kLongRun = 32;
+  uint32_t runs = 0;
+  uint32_t dirty = 0;
+  for (Page page = pages.first; (page = channel.unprotected.find(true, page, pages.end())) != pages.end();) {
+    const Page end = channel.unprotected.find(false, page + 1, pages.end());
+    dirty += end - std::exchange(page, end);
+    ++runs;
+  }
+  return runs != 0 && dirty >= runs * kLongRun;
+}
+
+bool BriefProtections::on_taking_writing(PageRange pages, bool can_leave) {
   last_ = pages.first;
-  if (!std::exchange(last_was_brief_, false) || pages.count > kMostPages) return false;
+  if (!std::exchange(last_was_brief_, false) || pages.count > (can_leave ? kMostPages : kMostStrandedPages))
+    return false;
   const auto vacant = std::ranges::find(admitted_, 0U, &PageRange::count);
   if (vacant != admitted_.end()) *vacant = pages;
   return vacant != admitted_.end();

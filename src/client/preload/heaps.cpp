@@ -9,11 +9,12 @@ namespace farfence::client {
 namespace {
 
 constexpr uint32_t kMostPagesAhead = 4 * kExtentPages;
-constexpr uint32_t kLeastThreadHeapStep = 256;            // glibc's own is one page.
+constexpr uint32_t kLeastLead = 256;  // glibc's own steps are 32 pages, or one in a thread's heap.
+constexpr uint32_t kGrowthForLead = 64;
 constexpr uint32_t kThreadHeapPages = 16 * kExtentPages;  // Each is aligned to this.
 
 // How far a heap that has grown by so much is filled beyond its end, and so how much more it commits.
-uint32_t lead_for(uint32_t growth) { return std::min(growth / 4, kMostPagesAhead); }
+uint32_t lead_for(uint32_t growth) { return std::clamp(growth / 4, kLeastLead, kMostPagesAhead); }
 
 // Where the pages that were mapped for a break at `end` to grow into stop.
 Page end_of_lead(const Arena& arena, Page end) {
@@ -47,13 +48,13 @@ bool grow_break(Arena& arena, Page end, Page new_end, uint32_t growth) {
   }
   const Page ready = std::max(filled, new_end);
   const uint32_t lead = lead_for(growth);
-  if (growth >= kExtentPages && ready - new_end < lead / 2) extend_lead(arena, ready, new_end + lead);
+  if (growth >= kGrowthForLead && ready - new_end < lead / 2) extend_lead(arena, ready, new_end + lead);
   return true;
 }
 
 uint32_t thread_heap_lead(const Arena& arena, Page end) {
   const uint32_t size = (arena.address_of(end - 1) / kPageBytes % kThreadHeapPages) + 1;
-  return std::min(std::max(lead_for(size), kLeastThreadHeapStep), kThreadHeapPages - size);
+  return std::min(lead_for(size), kThreadHeapPages - size);
 }
 
 void fill_thread_heap_ahead(Arena& arena, Page end, uint32_t lead) {

@@ -2,7 +2,6 @@
 // forks and memory calls. Unless the heap is to stay local, it also attaches, at once or when the process
 // ceases to be small. From then on new private anonymous mappings and the program break are far. The program
 // keeps its allocator.
-#include <malloc.h>
 #include <pthread.h>
 
 #include <mutex>
@@ -18,6 +17,7 @@
 #include "client/preload/fork.h"
 #include "client/preload/heaps.h"
 #include "client/preload/identity_calls.h"
+#include "client/preload/lazy_frees.h"
 #include "client/preload/nudges.h"
 #include "client/preload/placement.h"
 #include "client/preload/roll_calls.h"
@@ -33,7 +33,7 @@
 namespace farfence::client {
 namespace {
 
-constexpr size_t kTopPadBytes = 1 << 20;
+constexpr size_t kTrimPadBytes = 1 << 20;
 
 constinit Attachment* own_attachment = nullptr;
 constinit Invitation runs_invitation;
@@ -41,6 +41,7 @@ constinit bool heap_is_far = false;
 constinit bool is_small = false;
 constinit EarlyMemory early_memory;
 constinit ProgramBreak program_break;
+constinit LazyFrees lazy_frees;
 constinit ZeroedPurges zeroed_purges;
 constinit std::add_pointer_t<int(size_t)> libcs_malloc_trim = nullptr;
 constinit std::add_pointer_t<int()> libcs_fork = nullptr;
@@ -136,7 +137,9 @@ std::optional<long> serve(Attachment& attachment, SystemCall& call) {
   if (call.number == SYS_brk) return program_break.move(attachment, call.arguments[0]);
   if (call.number == SYS_mprotect && grows_thread_heap(attachment.arena, call))
     return grow_thread_heap(attachment, call.arguments[0], call.arguments[1]);
-  if (call.number == SYS_madvise && zeroed_purges.serve(attachment, call)) return 0;
+  if (call.number == SYS_madvise &&
+      (lazy_frees.serve(attachment, call) || zeroed_purges.serve(attachment, call)))
+    return 0;
   if (call.number == SYS_rt_sigaction) notice_go_without_cgo(call);
   return handle_system_call(attachment, call);
 }
@@ -189,19 +192,6 @@ void attach_patiently(Attachment& attachment) {
 std::string_view find_variable(char** environment, std::string_view name) {
   while (*environment != nullptr && !std::string_view(*environment).starts_with(name)) ++environment;
   return *environment != nullptr ? *environment : name;
-}
-
-// Giving memory back costs a call to the daemon, and touching it again a fault, so glibc starts at the
-// thresholds that it would otherwise grow to. What the user has set stays.
-void tune_malloc(char** environment) {
-  const auto set_default = [&](int option, int value, std::string_view variable, std::string_view tunable) {
-    if (find_variable(environment, variable) == variable &&
-        find_variable(environment, "GLIBC_TUNABLES=").find(tunable) == std::string_view::npos)
-      libcs_own<decltype(mallopt)>("mallopt")(option, value);
-  };
-  set_default(M_MMAP_THRESHOLD, 32 << 20, "MALLOC_MMAP_THRESHOLD_=", "glibc.malloc.mmap_threshold=");
-  set_default(M_TRIM_THRESHOLD, 64 << 20, "MALLOC_TRIM_THRESHOLD_=", "glibc.malloc.trim_threshold=");
-  set_default(M_TOP_PAD, kTopPadBytes, "MALLOC_TOP_PAD_=", "glibc.malloc.top_pad=");
 }
 
 // Under ProcessState::attaching.
@@ -262,8 +252,8 @@ int own_msync(uintptr_t address, size_t bytes, int flags) {
   return static_cast<int>(own_syscall(SYS_msync, address, bytes, flags, 0, 0, 0));
 }
 
-// Without its pad, the heap would have to grow and be filled again at the next allocation.
-int own_malloc_trim(size_t pad) { return libcs_malloc_trim(heap_is_far ? std::max(pad, kTopPadBytes) : pad); }
+// Without a pad, the heap would have to grow and be filled again at the next allocation.
+int own_malloc_trim(size_t pad) { return libcs_malloc_trim(heap_is_far ? std::max(pad, kTrimPadBytes) : pad); }
 
 int own_fork() { return fork_through_libc(*own_attachment, libcs_fork); }
 
@@ -335,7 +325,6 @@ void ready_older_libc(int argc, char** arguments, char** environment) {
   farfence_process_7.attach_in_run = attach_when_asked;
   if (invitation->hello.spec.heap == channel::Heap::far) {
     start_heap(misses_functions);
-    tune_malloc(environment);
   } else {
     ensure_filter();
   }

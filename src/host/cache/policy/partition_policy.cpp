@@ -20,6 +20,13 @@ constexpr Duration kLongestTrialStart = 10s;  // A page that is taken later begi
 
 void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant now, ReadAhead& ahead) {
   now_ = now;
+  if (absence == Absence::fresh) {
+    first_touches_.note_touch(page);
+    if (const std::optional<PageRange> discarded = first_touches_.take_discarded_around(page)) {
+      ahead = {.ranges = {*discarded}, .for_write = write};
+      return;
+    }
+  }
   Stream* stream = runs_.awaits(page, now) ? nullptr : streams_.follow(page, absence, now);
   const uint64_t budget = read_ahead_budget();
   RunReader::Outcome run;
@@ -44,7 +51,7 @@ void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant 
     for (const PageRange& range : ahead.ranges) need += range.count;
     gauge_.note_need(need);
   } else if (absence == Absence::fresh && now >= frames_scarce_until_) {
-    ahead.ranges.push_back(block_to_fill(page));
+    ahead.ranges.push_back(first_touches_.block_around(page));
     ahead.for_write = write;
   } else if (absence == Absence::remote && ahead.ranges.empty() && now >= frames_scarce_until_ &&
              account_.has_headroom_to_fill()) {
@@ -159,6 +166,7 @@ void PartitionPolicy::put_back(Page page) {
 
 void PartitionPolicy::forget(Page page) {
   gauge_.count_freed();
+  first_touches_.note_discard(page);
   queues_.move(page, Place::away);
   publish_sizes();
 }
@@ -174,19 +182,6 @@ void PartitionPolicy::drop_behind(Stream& stream, Absence absence) {
     if (replacement_.mark_spent(static_cast<Page>(stream.page_at(stream.passed)))) ++pages;
   }
   gauge_.count_streamed(pages, stream.fresh);
-}
-
-// A first touch costs as much as filling 30 to 70 pages ahead. The block grows with the evidence that the
-// neighbourhood is in use, so that sparse touches waste little.
-PageRange PartitionPolicy::block_to_fill(Page page) const {
-  PageRange block{page - page % kFilledBlock, kFilledBlock};
-  for (const uint32_t pages : {64U, 256U, 1024U}) {
-    const PageRange wider{page - page % pages, pages};
-    uint32_t held = 0;
-    for (Page other = wider.first; other < wider.end(); ++other) held += queues_.is_resident(other) ? 1 : 0;
-    if (held >= pages / 8) block = wider;
-  }
-  return block;
 }
 
 void PartitionPolicy::stop_watching(Page page) {

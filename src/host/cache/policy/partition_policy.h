@@ -5,6 +5,7 @@
 #include "host/cache/curve/gauge.h"
 #include "host/cache/frame_account.h"
 #include "host/cache/page_policy.h"
+#include "host/cache/policy/first_touches.h"
 #include "host/cache/policy/replacement.h"
 #include "host/cache/policy/run_reader.h"
 #include "host/cache/policy/streams.h"
@@ -35,7 +36,6 @@ class PartitionPolicy final : public PagePolicy {
  private:
   [[nodiscard]] uint64_t read_ahead_budget() const;
   void drop_behind(Stream& stream, Absence absence);
-  [[nodiscard]] PageRange block_to_fill(Page page) const;
   void count_in_trial(Page page, ReadAhead& ahead);
   void stop_watching(Page page);
   void publish_sizes();
@@ -47,6 +47,7 @@ class PartitionPolicy final : public PagePolicy {
   PageQueues queues_;
   Replacement replacement_{queues_, dice_};
   IsStored is_stored_ = [](Page) { return true; };
+  FirstTouches first_touches_{queues_};
   Tally tally_;
   Streams streams_{queues_, tally_};
   RunReader runs_{queues_, replacement_, is_stored_, dice_, tally_};

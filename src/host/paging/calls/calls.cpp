@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/units.h"
+#include "host/paging/fetching/prefetch.h"
 #include "host/paging/parents_copies.h"
 
 namespace farfence::host {
@@ -125,6 +126,10 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
       return unshare(call);
     case Kind::take_in:
       return take_in(call.pages);
+    case Kind::fill:
+      if (call.pages.count > kExtentPages) return Refusal::invalid;
+      Prefetch(context_, loader_, eviction_).start({.ranges = {call.pages}, .for_write = true});
+      return Refusal::none;
     case Kind::lacks_room:
       call.value = context_.committed(call.pages.first) ? 0 : 1;
       return Refusal::none;
@@ -153,7 +158,6 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
       snapshot_.reset();
       repair_wait_.reset();
       return Refusal::none;
-    case Kind::fill:
     case Kind::fork_tidy:
       break;
   }
