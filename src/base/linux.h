@@ -22,6 +22,7 @@ inline constexpr uint32_t kRingUseRegisteredRing = 1U << 31;
 
 inline constexpr uint64_t kPageIsPresent = 1 << 3;  // 6.7
 inline constexpr uint64_t kPageIsSwapped = 1 << 4;
+inline constexpr uint64_t kPageIsZeros = 1 << 5;
 
 struct PageRegion {
   uint64_t start;

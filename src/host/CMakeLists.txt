@@ -44,6 +44,7 @@ add_library(farfence_pager STATIC
   paging/fetching/prefetch.cpp
   paging/fetching/read_back.cpp
   paging/fetching/reads.cpp
+  paging/fetching/zero_pages.cpp
   paging/inherited_pages.cpp
   paging/page_table.cpp
   paging/parents_copies.cpp

@@ -117,11 +117,16 @@ TEST(FirstTouches, AreFilledAheadOnlyWhereTheyAreDense) {
   uint32_t faults = 0;
   for (uint32_t touch = 0; touch < 4 * kScanPages; ++touch)
     faults += dense.touch(dice.below(kScanPages), now) > 0s ? 1 : 0;
-  EXPECT_LT(faults, kScanPages / 64);
+  EXPECT_LT(faults, kScanPages / 15);
 
   SimProcess sparse(*run, 1 << 24, now);
   for (int touch = 0; touch < 1000; ++touch) sparse.touch(dice.below(1 << 24), now);
-  EXPECT_LT(sparse.held(), 20'000);
+  EXPECT_LT(sparse.held(), 1500);
+
+  // One page in 33. Until here, a table that is to be filled looks just the same.
+  SimProcess scattered(*run, 1 << 16, now);
+  for (int touch = 0; touch < 2000; ++touch) scattered.touch(dice.below(1 << 16), now);
+  EXPECT_LT(scattered.held(), 6000);
 }
 
 }  // namespace

@@ -15,6 +15,7 @@ add_executable(behaviour
   behaviour/ending_test.cpp
   behaviour/fork_test.cpp
   behaviour/futex_test.cpp
+  behaviour/habit_test.cpp
   behaviour/kernel_access_test.cpp
   behaviour/madvise_test.cpp
   behaviour/malloc_test.cpp

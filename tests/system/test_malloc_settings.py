@@ -1,4 +1,4 @@
-"""A run leaves glibc's malloc the settings that its user has made."""
+"""A run leaves glibc's malloc its own settings, and those that its user has made."""
 
 import sys
 
@@ -16,9 +16,9 @@ print(ctypes.c_size_t.from_address(libc.malloc(16 << 20) - 8).value & 2 != 0)
 
 
 @pytest.mark.parametrize("setting, expected", [
-    ("MALLOC_TOP_PAD_=0", False),
-    ("MALLOC_MMAP_THRESHOLD_=131072", True),
-    ("GLIBC_TUNABLES=glibc.malloc.top_pad=0:glibc.malloc.mmap_threshold=131072", True),
+    ("NO_SETTING=", True),
+    ("MALLOC_MMAP_THRESHOLD_=33554432", False),
+    ("GLIBC_TUNABLES=glibc.malloc.top_pad=0:glibc.malloc.mmap_threshold=33554432", False),
 ])
 def test_the_users_threshold_for_mmap_stays(cluster, setting, expected):
     result = execute(["env", setting, *cluster.prefix(attach="late"), sys.executable, "-c", IS_MAPPED_APART])

@@ -305,6 +305,13 @@ bool Arena::is_readable(Page page) const {
   return (regions_.at(page).usage.protection & PROT_READ) != 0 && !is_filled_ahead({page, 1});
 }
 
+void Arena::await_end_of_zeroing(Page page) const {
+  constexpr timespec kNap{.tv_sec = 0, .tv_nsec = 20'000};
+  const channel::Channel& channel = host_.evictor.channel();
+  while (channel.getting_zeros.load().contains(page) && channel.ends.both_have(channel::kZeroPages))
+    sleep_while(Word(), 0, &kNap);
+}
+
 std::optional<PageRange> Arena::pages_at(uintptr_t address, size_t bytes) const {
   if (address % kPageBytes != 0 || !holds(address) || bytes > address_of(kArenaPages) - address)
     return std::nullopt;

@@ -118,6 +118,8 @@ class Arena {
     return host_.evictor.unreachable_zeros().any_marked(pages);
   }
   [[nodiscard]] bool is_readable(Page page) const;
+  // For a page that has just been written: see `getting_zeros` in the channel. It needs no mutex.
+  void await_end_of_zeroing(Page page) const;
   // These three need no mutex, and err towards no.
   [[nodiscard]] bool is_far_and_writable(Page page) const {
     return host_.evictor.channel().writable.test(page);

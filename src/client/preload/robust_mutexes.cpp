@@ -226,6 +226,7 @@ void bring_in_to_stay(const Arena& arena, uintptr_t address) {
   if (!arena.holds(address)) return;
   make_page_stay(arena.page_of(address));
   sys(SYS_madvise, page_start(address), kPageBytes, MADV_POPULATE_WRITE);
+  arena.await_end_of_zeroing(arena.page_of(address));
 }
 
 void let_go(const Arena& arena, uintptr_t address) {

@@ -47,7 +47,7 @@ bool PageTable::occupy(Page page, PageWord flags, uint64_t most_held) {
   std::atomic<int32_t>& absent = count_of(PageState::absent);
   int32_t left = absent;
   do {
-    if (minus_or_zero(kArenaPages - left, count(PageState::shared_dirty)) >= most_held) return false;
+    if (minus_or_zero(kArenaPages - left, without_frames()) >= most_held) return false;
   } while (!absent.compare_exchange_weak(left, left - 1));
   mark_used(page);
   ++count_of(PageState::loading);  // First, so that this count is never too low. Hedges rest on it.
@@ -59,6 +59,20 @@ bool PageTable::occupy(Page page, PageWord flags, uint64_t most_held) {
   ++held_in(extent_of(page));
   inherited.on_change(page, PageState::absent, PageState::loading);
   return true;
+}
+
+uint32_t PageTable::take_for_zeros(PageRange pages) {
+  Page page = pages.first;
+  for (; page < pages.end(); ++page) {
+    if (PageWord before{}; !word_of(page).compare_exchange_strong(before, {.state = PageState::zeros})) break;
+    ++held_in(extent_of(page));
+    unrecovered.note_known(page);
+  }
+  const auto count = static_cast<int32_t>(page - pages.first);
+  count_of(PageState::absent) -= count;  // First, so that `held` is never too low.
+  count_of(PageState::zeros) += count;
+  channel_.used.set({pages.first, page - pages.first}, true);
+  return count;
 }
 
 std::optional<PageWord> PageTable::change(Page page, PageState from, PageState to) {
@@ -116,7 +130,7 @@ void PageTable::follow(Page page, PageState before, PageState state) {
     unstored_ += is_newer_here(state) ? 1 : -1;
   // The process takes a resident page that is not unprotected for a clean one, so the order matters.
   if (!is_mapped_dirty(before) && is_mapped_dirty(state)) channel_.unprotected.set(page, true);
-  if (is_mapped(before) != is_mapped(state)) channel_.resident.set(page, is_mapped(state));
+  if (is_readable(before) != is_readable(state)) channel_.resident.set(page, is_readable(state));
   if (is_mapped_dirty(before) && !is_mapped_dirty(state)) channel_.unprotected.set(page, false);
 }
 
@@ -191,7 +205,8 @@ void PageTable::relied_on(Extent extent, ExtentVersions& versions) {
 void PageTable::list_resident(Extent extent, std::vector<ResidentRun>& runs) const {
   if (!holds_any(extent)) return;
   for (Page page = first_page_of(extent); page < first_page_of(extent + 1); ++page) {
-    if (is_mapped(state(page))) append_resident(runs, page, is_mapped_dirty(state(page)));
+    const PageState now = state(page);
+    if (is_readable(now)) append_resident(runs, page, is_mapped_dirty(now), now == PageState::zeros);
   }
 }
 

@@ -16,9 +16,10 @@
 
 namespace farfence::host {
 
-// Every state but `absent` and `shared_dirty` holds a frame.
+// Every state but `absent`, `zeros` and `shared_dirty` holds a frame.
 enum class PageState : uint8_t {
   absent,        // On the donors; or, by its version, zeros or lost.
+  zeros,         // It has the kernel's page of zeros, write-protected. See zero_pages.h.
   loading,       // Asked for, or about to be.
   installing,    // One thread is mapping it, outside the lock.
   clean,         // Write-protected ever since it was mapped, so the donors have its contents.
@@ -56,6 +57,8 @@ class PageTable {
   // Gives an absent page a frame, and makes it loading. False if it is not absent, or if `most_held` frames
   // are held already.
   [[nodiscard]] bool occupy(Page page, PageWord flags, uint64_t most_held);
+  // Makes the first pages `zeros`, as far as they are absent, and returns how many. They are not yet resident.
+  [[nodiscard]] uint32_t take_for_zeros(PageRange pages);
   // Returns what the word was, or nothing if its state was not `from`. Neither state may be absent.
   [[nodiscard]] std::optional<PageWord> change(Page page, PageState from, PageState to);
   // For the page's owner.
@@ -101,7 +104,7 @@ class PageTable {
     return std::max(counts_[static_cast<size_t>(state)].load(), 0);
   }
   [[nodiscard]] uint64_t held() const {
-    return minus_or_zero(kArenaPages - count(PageState::absent), count(PageState::shared_dirty));
+    return minus_or_zero(kArenaPages - count(PageState::absent), without_frames());
   }
   [[nodiscard]] uint64_t queued() const {
     uint64_t sum = 0;  // Against the order of a page's life, so that none is counted twice.
@@ -155,6 +158,9 @@ class PageTable {
   [[nodiscard]] std::atomic<bool>& changed(Extent extent) const {
     return changed_by_extent_.as<std::atomic<bool>>()[extent];
   }
+  [[nodiscard]] uint64_t without_frames() const {
+    return count(PageState::zeros) + count(PageState::shared_dirty);
+  }
   void note_change(Extent extent);
   std::atomic<int32_t>& count_of(PageState state) { return counts_[static_cast<size_t>(state)]; }
   // Brings all else in line with a change of state, but for the count of absent pages.
@@ -184,6 +190,7 @@ constexpr bool is_in_call(PageState state) {
 constexpr bool is_mapped(PageState state) {
   return state >= PageState::clean && state <= PageState::shared_dirty;
 }
+constexpr bool is_readable(PageState state) { return is_mapped(state) || state == PageState::zeros; }
 constexpr bool is_mapped_dirty(PageState state) {
   return state == PageState::dirty || state == PageState::stuck_dirty || state == PageState::shared_dirty;
 }
@@ -193,11 +200,12 @@ constexpr bool is_newer_here(PageState state) {
 }
 
 // Adds a page to the last run if it continues it.
-inline void append_resident(std::vector<ResidentRun>& runs, Page page, bool dirty) {
-  if (!runs.empty() && runs.back().pages.end() == page && runs.back().dirty == dirty) {
+inline void append_resident(std::vector<ResidentRun>& runs, Page page, bool dirty, bool zeros = false) {
+  if (!runs.empty() && runs.back().pages.end() == page && runs.back().dirty == dirty &&
+      runs.back().zeros == zeros) {
     ++runs.back().pages.count;
   } else {
-    runs.push_back({.pages = {page, 1}, .dirty = dirty});
+    runs.push_back({.pages = {page, 1}, .dirty = dirty, .zeros = zeros});
   }
 }
 

@@ -3,6 +3,7 @@
 #include "host/cache/frame_account.h"
 #include "host/link/link_scheduler.h"
 #include "host/paging/evicting/write_habits.h"
+#include "host/paging/fetching/zero_readers.h"
 #include "host/paging/gate.h"
 #include "host/paging/log_duty.h"
 #include "host/paging/page_log.h"
@@ -136,6 +137,7 @@ struct PlainContext : GatedState {
   std::atomic<uint64_t> faults = channel.statistics.faults.load();
   std::atomic<uint64_t> write_protect_faults = 0;
   alignas(64) WriteHabits habits;
+  ZeroReaders zero_readers;
 };
 
 }  // namespace farfence::host

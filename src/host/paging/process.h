@@ -36,6 +36,7 @@ struct Fault {
 struct ResidentRun {
   PageRange pages;
   bool dirty = false;
+  bool zeros = false;  // They have the kernel's page of zeros.
 };
 
 // The memory that a page has.
@@ -74,6 +75,8 @@ class AddressSpace {
 
   // Maps pages, write-protected unless `writable`, and wakes the threads that wait for those mapped.
   virtual Installed install(PageRange pages, const std::byte* contents, bool writable) = 0;
+  // Gives the first pages the kernel's page of zeros, unprotected, and returns how many. It wakes nobody.
+  virtual uint32_t map_zero_page(PageRange /*pages*/) { return 0; }
   // Lets pages be written, and wakes their waiters. Protection is never put back, so the kernel's own
   // protection bit tells whether a mapped page is clean, unless the channel has it as `guarded`.
   [[nodiscard]] virtual bool unprotect(PageRange pages) = 0;

@@ -205,14 +205,15 @@ Result<std::vector<ResidentRun>> Userfault::resident(int tid, PageRange pages) c
                              .regions = found.data(),
                              .region_count = found.size(),
                              .any_of = kernel::kPageIsPresent | kernel::kPageIsSwapped,
-                             .reported = kernel::kPageIsPresent | kPageIsUnprotected};
+                             .reported = kernel::kPageIsPresent | kPageIsUnprotected | kernel::kPageIsZeros};
     const int count = ioctl(pagemap.get(), kernel::kPagemapScan, &scan);
     if (count < 0) return fail_errno("cannot search its page map");
     for (const auto& [from, to, kinds] : std::span(found).first(count)) {
       for (Page page = page_at(from); page < page_at(to); page = next) {
         next = std::min(page_at(to), first_page_of(extent_of(page) + 1));
         if ((kinds & kernel::kPageIsPresent) != 0) {
-          runs.push_back({.pages = {page, next - page}, .dirty = (kinds & kPageIsUnprotected) != 0});
+          runs.push_back({.pages = {page, next - page}, .dirty = (kinds & kPageIsUnprotected) != 0,
+ .zeros = (kinds & kernel::kPageIsZeros) != 0});
         } else if (!list_swapped(pagemap, {page, next - page}, runs)) {
           return fail_errno("cannot read its page map");
         }
@@ -262,6 +263,19 @@ AddressSpace::Installed Userfault::copy_in(PageRange pages, const std::byte* con
     }
   }
   return {.pages = done};
+}
+
+uint32_t Userfault::map_zero_page(PageRange pages) {
+  const RemovalWatch::Leave leave = removals_ ? removals_->leave_to_map() : RemovalWatch::Leave();
+  if (half_forked_ || (removals_ && !leave)) return 0;
+  for (; pages.count != 0; pages.count /= 2) {  // One call cannot span two mappings.
+    uffdio_zeropage request{.range = {address_of(pages.first), uint64_t{pages.count} * kPageBytes},
+                            .mode = UFFDIO_ZEROPAGE_MODE_DONTWAKE};
+    ioctl(fd_for(pages.first), UFFDIO_ZEROPAGE, &request);
+    if (request.zeropage > 0) return static_cast<uint32_t>(request.zeropage / kPageBytes);
+    if (errno != ENOENT) break;
+  }
+  return 0;
 }
 
 int Userfault::set_protection(PageRange pages, uint64_t mode) const {

@@ -76,6 +76,7 @@ class Userfault final : public AddressSpace {
   [[nodiscard]] Result<std::vector<ResidentRun>> resident(int tid, PageRange pages) const;
 
   Installed install(PageRange pages, const std::byte* contents, bool writable) override;
+  uint32_t map_zero_page(PageRange pages) override;
   bool unprotect(PageRange pages) override;
   bool protect(PageRange pages) override;
   bool poison(Page page) override;

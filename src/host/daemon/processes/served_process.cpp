@@ -31,7 +31,7 @@ Result<std::shared_ptr<ServedProcess>> ServedProcess::make(HostServices& host, O
   std::shared_ptr<ServedProcess> self(new ServedProcess(host, std::move(origin)));
   Origin& from = self->origin_;
   uint64_t mapped = from.frames_taken_over;
-  for (const ResidentRun& run : from.resident) mapped += run.pages.count;
+  for (const ResidentRun& run : from.resident) mapped += run.zeros ? 0 : run.pages.count;
   const auto in_outbox = std::ranges::count_if(from.link.channel().outbox_pages, std::identity());
   const uint64_t inherited = from.taking_over ? mapped : mapped + in_outbox;
   ServedProcess* const process = self.get();

@@ -308,7 +308,7 @@ bool Calls::forget(Page page) {
   if (state == PageState::outbox) outbox_.withdraw(page);
   if (is_queued(state)) context_.policy.forget(page);
   table.set_state(page, PageState::absent);
-  return shown || is_mapped(state);
+  return shown || is_readable(state);
 }
 
 void Calls::release(PageRange pages) {
@@ -343,6 +343,7 @@ Calls::Verdict Calls::unshare(Call& call) {
   if (!std::exchange(call.begun, true)) {
     if (!is_far && call.pages.count > channel::kMostLocalPages) return Refusal::invalid;
     examiner.note_dirty_pages();
+    if (is_far) examiner.excuse_zero_pages(call.pages);
     std::vector<Page> pages =
         is_far ? examiner.unexamined_in(call.pages) : std::vector<Page>(call.pages.count);
     if (!is_far) std::iota(pages.begin(), pages.end(), 0);

@@ -25,7 +25,7 @@ void Drops::forget_listed() {
 void Drops::forget(Page page) {
   table_.restore_copies_of(page);
   const PageState state = table_.state(page);
-  if (!is_mapped(state) && state != PageState::absent) return;  // The list is rubbish.
+  if (!is_readable(state) && state != PageState::absent) return;  // The list is rubbish.
   if (is_queued(state)) policy_.forget(page);
   table_.set_version(page, 0);
   table_.set_state(page, state == PageState::unprotecting ? PageState::installing : PageState::absent);

@@ -18,11 +18,11 @@ constexpr Duration kLongestDrain = 5ms;
 std::vector<ResidentRun> without(std::span<const ResidentRun> runs, std::span<const PageRange> gaps) {
   std::vector<ResidentRun> rest;
   rest.reserve(runs.size());
-  for (const auto& [pages, dirty] : runs) {
+  for (const auto& [pages, dirty, zeros] : runs) {
     for (Page first = pages.first; first < pages.end();) {
       while (!gaps.empty() && gaps.front().end() <= first) gaps = gaps.subspan(1);
       const PageRange gap = gaps.empty() ? PageRange{pages.end(), 0} : gaps.front();
-      if (gap.first > first) rest.push_back({{first, std::min(gap.first, pages.end()) - first}, dirty});
+      if (gap.first > first) rest.push_back({{first, std::min(gap.first, pages.end()) - first}, dirty, zeros});
       first = gap.end();
     }
   }

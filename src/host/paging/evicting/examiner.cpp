@@ -101,7 +101,15 @@ std::vector<Page> Examiner::unexamined_in(PageRange range) const {
   return pages;
 }
 
+void Examiner::excuse_zero_pages(PageRange range) {
+  if (unexamined_in(range).empty()) return;
+  for (const ResidentRun& run : context_.surroundings.resident(range).value_or(std::vector<ResidentRun>())) {
+    for (Page page = run.pages.first; run.zeros && page < run.pages.end(); ++page) excuse(page);
+  }
+}
+
 std::vector<Page> Examiner::begin(PageRange window, size_t order) {
+  excuse_zero_pages(window);
   const std::vector<Page> pages = unexamined_in(window);
   const std::vector<PhysicalPage> memory = context_.surroundings.memory_of(pages);
   std::vector<Page> shared;

@@ -42,6 +42,8 @@ class Examiner {
   [[nodiscard]] std::vector<Page> unexamined_in(PageRange range) const;
   // It is known in another way that nothing holds the page for this process.
   void excuse(Page page) { unexamined_.erase(page); }
+  // A dirty page that still has the kernel's page of zeros looks shared, but nothing holds it for a write.
+  void excuse_zero_pages(PageRange range);
 
   // Sets a victim aside until it has been examined.
   void add_victim(Page page);

@@ -43,6 +43,7 @@ class Faults {
   bool try_serve(const Fault& fault, Instant now);
   bool serve_without_room(const Fault& fault, Instant now);
   bool serve_mapped(const Fault& fault, PageState state, Instant now);
+  bool serve_zeros(const Fault& fault, Instant now);
   bool serve_loading(const Fault& fault, Instant now);
   bool serve_absent(const Fault& fault, Instant now);
   bool serve_from_outbox(const Fault& fault);

@@ -83,7 +83,7 @@ class FirstTouch : public LoneProcess {
   FirstTouch() {
     replicas.map.open(0);
     replicas.map.commit(0);
-    for (const Page page : {0, 1, 16}) touch(page);
+    for (const Page page : {0, 1, 2, 16}) touch(page);
   }
 
   // These return what was mapped meanwhile.

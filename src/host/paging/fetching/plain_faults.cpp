@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "host/paging/fetching/zero_pages.h"
+
 namespace farfence::host {
 
 void PlainFaults::serve(FaultList& faults, Errands& errands, Instant now) {
@@ -33,7 +35,9 @@ bool PlainFaults::try_plain(const Fault& fault, Errands& errands, Instant now) {
     return fault.protection && !context_.rations_copies && errands.writes.claim(fault, /*look_ahead=*/true);
   if (word.state == PageState::loading) return word.awaited && loader_.join(fault, now);
   if (word.state != PageState::absent || any_starved) return false;
-  if (context_.table.version(page) == 0 ? context_.short_of_replicas : context_.scanning) return false;
+  const bool is_fresh = context_.table.version(page) == 0;
+  if (is_fresh ? context_.short_of_replicas || wants_zero_page(context_, fault) : bool{context_.scanning})
+    return false;
   return loader_.demand(fault, {.most_held = context_.most_held_by_plain_faults()}, errands, now);
 }
 
@@ -67,7 +71,7 @@ std::optional<Fault> PlainFaults::make_sense_of(Fault fault) const {
   const bool empty = version == 0 && state == PageState::absent;
   if (version == kLostVersion || (empty && !context_.channel.writable.test(page))) return std::nullopt;
   fault.write = fault.write && context_.is_writable(page);
-  fault.protection = is_mapped(state);
+  fault.protection = is_readable(state);
   return fault.protection && !fault.write ? std::nullopt : std::optional(fault);
 }
 

@@ -25,7 +25,7 @@ bool Leftovers::complete(ResidentIn resident_in) {
   }
   if (!uncounted) return true;
   frames = in_outbox.size();
-  for (const ResidentRun& run : *all) frames += run.pages.count;
+  for (const ResidentRun& run : *all) frames += run.zeros && !run.dirty ? 0 : run.pages.count;
   return true;
 }
 

@@ -30,11 +30,11 @@ uint64_t enter_extent(PartitionCore& core, Extent extent, std::span<const Reside
 
   const SparsePages::Bits known = table.unrecovered.known_in(extent);
   uint64_t count = 0;
-  for (const auto& [pages, unprotected] : own) {
+  for (const auto& [pages, unprotected, zeros] : own) {
     for (Page page = pages.first; page < pages.end(); ++page) {
-      if (!known[page % kExtentPages]) adopt_left(core, page, unprotected);
+      if (!known[page % kExtentPages]) adopt_left(core, page, unprotected, zeros);
     }
-    count += pages.count;
+    if (unprotected || !zeros) count += pages.count;
   }
   table.expect_unrecovered(minus_or_zero(table.unrecovered_pages(), count));
   if (core.context.channel.mailbox.fork_edges != 0) core.eviction.examiner().note_dirty_pages_in(extent);
@@ -56,7 +56,7 @@ void restore_copies_before(PartitionCore& core, Extent end) {
 
 }  // namespace
 
-void adopt(PartitionCore& core, Page page, bool dirty) {
+void adopt(PartitionCore& core, Page page, bool dirty, bool zeros) {
   if (!core.context.has_room_or_mark(page)) return;
   if (core.context.table.state(page) == PageState::outbox) {
     if (!dirty) return core.outbox.show(page);
@@ -67,13 +67,15 @@ void adopt(PartitionCore& core, Page page, bool dirty) {
   // A page that the process has moved here may have brought its protection along.
   const bool arriving = core.context.channel.holds.stop(page, /*write=*/false);
   dirty |= arriving || core.context.table.version(page) == kLostVersion;
+  if (zeros && !dirty && core.context.table.version(page) == 0)
+    return core.context.table.set_state(page, PageState::zeros);
   core.context.admit(page, dirty && core.context.committed(page), Arrival::fresh);
 }
 
-void adopt_left(PartitionCore& core, Page page, bool unprotected) {
+void adopt_left(PartitionCore& core, Page page, bool unprotected, bool zeros) {
   if (!is_far(core.context.channel, page)) return;
   InheritedPages& inherited = core.context.table.inherited;
-  adopt(core, page, unprotected || inherited.is_guarded(page));
+  adopt(core, page, unprotected || inherited.is_guarded(page), zeros);
   inherited.recover(page, /*is_untouched=*/!unprotected && !core.context.channel.guarded_as_parent);
 }
 

@@ -8,9 +8,9 @@
 namespace farfence::host {
 
 // Enters a page that is mapped already. Under the lock.
-void adopt(PartitionCore& core, Page page, bool dirty);
+void adopt(PartitionCore& core, Page page, bool dirty, bool zeros);
 // The same for what an earlier daemon left mapped. Pages that are not far are passed over.
-void adopt_left(PartitionCore& core, Page page, bool unprotected);
+void adopt_left(PartitionCore& core, Page page, bool unprotected, bool zeros);
 
 // The rest take the lock themselves. The first two can block, as any call on the address space can.
 

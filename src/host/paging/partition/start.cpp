@@ -43,9 +43,9 @@ void restore_copies_of_leaving_pages(PartitionCore& core, std::span<const Page> 
 void start_partition(PartitionCore& core, std::span<const ResidentRun> resident, Instant now) {
   restore_outbox(core, now);
   InheritedPages& inherited = core.context.table.inherited;
-  for (const auto& [pages, dirty] : resident) {
+  for (const auto& [pages, dirty, zeros] : resident) {
     for (Page page = pages.first; page < pages.end(); ++page)
-      adopt(core, page, dirty || inherited.is_guarded(page));
+      adopt(core, page, dirty || inherited.is_guarded(page), zeros);
   }
   inherited.guard(resident, core.context.space, core.context.frames);
   inherited.start_counting(core.context.table);
@@ -59,12 +59,13 @@ void take_partition_over(PartitionCore& core, const Leftovers& leftovers, Instan
   restore_copies_of_leaving_pages(core, leftovers.in_outbox);
   core.eviction.restore();
   restore_outbox(core, now);
-  for (const auto& [pages, unprotected] : leftovers.resident_in_outbox) {
-    for (Page page = pages.first; page < pages.end(); ++page) adopt_left(core, page, unprotected);
+  for (const auto& [pages, unprotected, zeros] : leftovers.resident_in_outbox) {
+    for (Page page = pages.first; page < pages.end(); ++page) adopt_left(core, page, unprotected, zeros);
   }
   table.expect_unrecovered(minus_or_zero(leftovers.frames, table.held()));
   table.inherited.start_counting(table);
   core.context.poisoned = true;
+  core.context.channel.getting_zeros = PageRange{};
   core.calls.accept();
   core.context.rations_copies.set(core.context.channel.guarded_as_parent);
   // A report that the last daemon read and did not answer is not sent again. Nor is a bell rung again.

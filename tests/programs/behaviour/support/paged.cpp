@@ -22,11 +22,14 @@ constexpr std::chrono::milliseconds kUncountedTime{200};
 
 const Bytes ballast = map_apart(kBallastPages * kPage);
 
+// A read would take none. The page stays zeros, and so needs no donor.
+void take_frame_for(Bytes page) { *reinterpret_cast<volatile char*>(page.data()) = 0; }
+
 // Replacement resists scans, so the touches are random: some pages come back soon, and displace any others.
 void push() {
   static std::atomic<unsigned> pushes;
   std::mt19937 random(pushes++);
-  for (size_t i = 0; i < kPagesPerPush; ++i) touch(pages(ballast, random() % kBallastPages));
+  for (size_t i = 0; i < kPagesPerPush; ++i) take_frame_for(pages(ballast, random() % kBallastPages));
 }
 
 void read_through(Bytes bytes) {

@@ -1,0 +1,22 @@
+// Memory that was never written takes no frame to read. As in Linux, it is shown the kernel's one page of
+// zeros. That is write-protected, and a page takes its frame when the protection is lifted.
+//
+// The kernel cannot map that page and protect it in one step. So the page map is then asked which pages are
+// still zeros, and any other counts as dirty. That is why only extents that have their room get such pages.
+#pragma once
+
+#include "host/paging/context.h"
+
+namespace farfence::host {
+
+// For a fault on a page that is absent and has no version. Inside the gate, or under the lock.
+[[nodiscard]] bool wants_zero_page(const PlainContext& context, const Fault& fault);
+
+// These are called under the lock.
+
+// Serves such a fault, and spares its empty neighbours theirs. False if the page needs a frame after all.
+[[nodiscard]] bool show_zero_pages(Context& context, const Fault& fault);
+// Makes dirty those of the pages that are shown zeros and may be written, until only `spare_frames` are free.
+void lift_zero_pages(Context& context, PageRange pages, uint64_t spare_frames);
+
+}  // namespace farfence::host
