@@ -20,7 +20,7 @@ MaybeFailure join(Attachment& attachment, const Invitation& invitation) {
     return failure;
   // The thread is running now, so there can be no second attempt.
   if (auto failure = attachment.arena.serve_faults()) stop_program({failure->reason.view()});
-  farfence_process_7.attachment.store(&attachment, std::memory_order_release);
+  farfence_process_8.attachment.store(&attachment, std::memory_order_release);
   may_wait_for_stack = [] {  // A child that shares the memory must not die with the mutex.
     const Attachment* const own = current_attachment();
     const auto stack = reinterpret_cast<uintptr_t>(__builtin_frame_address(0));

@@ -30,11 +30,11 @@ struct alignas(kPageBytes) ProcessState {
 // the preloaded one. GCC makes an inline variable a unique symbol, so that holds for plugins with RTLD_LOCAL
 // too. The suffix changes with the layout of anything in it, or in an Attachment.
 extern "C" {
-[[gnu::visibility("default")]] inline constinit ProcessState farfence_process_7;
+[[gnu::visibility("default")]] inline constinit ProcessState farfence_process_8;
 }
 
 inline Attachment* current_attachment() {
-  return farfence_process_7.attachment.load(std::memory_order_acquire);
+  return farfence_process_8.attachment.load(std::memory_order_acquire);
 }
 
 // In place of any earlier one. It is never destroyed: far memory is in use until the last instruction.

@@ -68,7 +68,7 @@ MaybeFailure attach_with(std::string_view stated) {
                               .reserve_room_bytes = options.reserve_room_bytes};
   if (auto failure = invitation.make(path != nullptr ? path : channel::kDefaultSocketPath, spec))
     return failure;
-  const auto attach_in_run = farfence_process_7.attach_in_run;
+  const auto attach_in_run = farfence_process_8.attach_in_run;
   return attach_in_run != nullptr ? attach_in_run(invitation) : attach_standalone(invitation);
 }
 
@@ -144,12 +144,12 @@ farfence_error(farfence_attach)(const farfence_options* options) {
 
 farfence_error farfence_attach_sized(const farfence_options* options, size_t options_bytes) {
   MaybeFailure failure;
-  if (farfence_process_7.attach_in_run == nullptr) failure = have_children_start_unattached();
-  const std::lock_guard lock(farfence_process_7.attaching);
+  if (farfence_process_8.attach_in_run == nullptr) failure = have_children_start_unattached();
+  const std::lock_guard lock(farfence_process_8.attaching);
   const std::string_view stated(reinterpret_cast<const char*>(options),
                                 options != nullptr ? options_bytes : 0);
   if (current_attachment() == nullptr) {
-    farfence_process_7.attaching.stay_killable();
+    farfence_process_8.attaching.stay_killable();
     if (!failure) failure = attach_with(stated);
     attach_failure = failure ? failure->reason : Message();
     if (failure) return failure->error;

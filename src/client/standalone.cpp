@@ -46,14 +46,14 @@ MaybeFailure attach_by_this_copy(const Invitation& invitation) {
                    Message({"under `farfence run`, a program must link the libfarfence.so of the same "
                             "release, and keep the run's environment"})};
   }
-  if (!farfence_process_7.has_arena) {
+  if (!farfence_process_8.has_arena) {
     if (has_another_arena()) {
       return Failure{FARFENCE_ERROR_INVALID,
                      Message({"another copy of libfarfence.a has attached this process, "
                               "and hides its symbols: link both with libfarfence.so"})};
     }
     if (auto failure = make_arena()) return failure;
-    farfence_process_7.has_arena = true;
+    farfence_process_8.has_arena = true;
   }
   return join(*latest, invitation);
 }
@@ -67,12 +67,12 @@ extern "C" {
 }
 
 MaybeFailure have_children_start_unattached() {
-  const long result = sys(SYS_madvise, &farfence_process_7, sizeof farfence_process_7, MADV_WIPEONFORK);
+  const long result = sys(SYS_madvise, &farfence_process_8, sizeof farfence_process_8, MADV_WIPEONFORK);
   return failure_if_negative("keep the attachment from children", result);
 }
 
 void stop_if_mapped_over(const Arena& arena) {
-  if (farfence_process_7.attach_in_run == nullptr && !is_readable(reinterpret_cast<void*>(page_below(arena))))
+  if (farfence_process_8.attach_in_run == nullptr && !is_readable(reinterpret_cast<void*>(page_below(arena))))
     stop_program({"the program has put a fixed mapping over its far memory"});
 }
 

@@ -91,6 +91,7 @@ class Evictor {
   }
   static void stop_sparing() { PageRemover::spare({}); }
 
+  [[nodiscard]] bool reads_closed_pages() const { return remover_.reads_closed_pages(); }
   PageMarks& unreachable_zeros() { return remover_.unreachable_zeros(); }
   PageMarks& read_only_pages() { return remover_.read_only_pages(); }
 

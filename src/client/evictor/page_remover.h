@@ -33,6 +33,8 @@ class PageRemover {
   void return_wanted(channel::Channel& channel) { leaving_.return_wanted(channel); }
 
   Pauses& pauses() { return pauses_; }
+  // Whether a dirty page can leave that the program has made inaccessible.
+  [[nodiscard]] bool reads_closed_pages() const { return reads_closed_pages_; }
   [[nodiscard]] long own_pidfd() const { return own_pidfd_; }
   [[nodiscard]] uintptr_t staged_at(size_t index) const { return staging_ + (index * kPageBytes); }
 
@@ -97,6 +99,7 @@ class PageRemover {
   int stagings_userfaultfd_ = -1;
   long own_pidfd_ = -1;
   long own_memory_ = -1;
+  bool reads_closed_pages_ = false;
   PageMarks unreachable_zeros_;
   PageMarks read_only_pages_;
   LeavingPages leaving_;

@@ -234,18 +234,24 @@ long Arena::change_protection(PageRange pages, int protection) const {
 // The kernel moves only writable pages. A dirty page that is read-only leaves slowly, and one that is not
 // even readable only if the process may open its /proc/PID/mem.
 void Arena::prepare_for_no_writing(PageRange pages, int protection) {
+  const bool can_leave = (protection & PROT_READ) != 0 || host_.evictor.reads_closed_pages();
   if (regions_.any_of(pages, [](const Region& region) { return is_writable(region.usage); })) {
     mark_writable(pages, false);
     const channel::Channel& channel = host_.evictor.channel();
-    const bool can_leave = (protection & PROT_READ) != 0;
     if (!may_be_dirty(channel, pages) || (can_leave && are_dirty_in_long_runs(channel, pages)) ||
         brief_protections_.on_taking_writing(pages, can_leave) || write_back(pages))
       return;
   }
-  if ((protection & PROT_READ) != 0) return;
+  if (can_leave) return;
   regions_.for_each(pages, [&](const Region& region) {
     if ((region.usage.protection & PROT_READ) != 0) write_back_as_read_only(region);
   });
+}
+
+// For a child of fork that cannot read what its parent could.
+void Arena::write_back_closed(const Region& region) {
+  write_back_as_read_only(region);
+  mark_protection(region.pages);
 }
 
 // Leaves the region's protection as it was.
@@ -439,7 +445,9 @@ void Arena::settle_in_child() {
     if (region.usage.kept_from_child) return unmap(region.pages);
     if (region.usage.is_foreign()) return host_.evictor.channel().foreign.set(region.pages, true);
     if (region.usage.wiped_in_child) discard(region.pages);
-    if (is_writable(region.usage)) mark_writable(region.pages, true);
+    if (is_writable(region.usage)) return mark_writable(region.pages, true);
+    if (region.usage.backed && region.usage.protection == PROT_NONE && !host_.evictor.reads_closed_pages())
+      write_back_closed(region);
   });
 }
 

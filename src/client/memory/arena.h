@@ -168,6 +168,7 @@ class Arena {
   [[nodiscard]] const Userfaults& userfaults() const { return host_.evictor.userfaults(); }
   [[nodiscard]] long change_protection(PageRange pages, int protection) const;
   void prepare_for_no_writing(PageRange pages, int protection);
+  void write_back_closed(const Region& region);
   void write_back_as_read_only(const Region& region);
   void mark_protection(PageRange pages);
   void mark_writable(PageRange pages, bool writable);

@@ -348,7 +348,7 @@ std::optional<long> handle_fork(Attachment& attachment, SystemCall& call) {
                                                      : own_system_call(SYS_clone, arguments);
   if (child != 0) return child;
   attachment.process_id = sys(SYS_getpid);
-  new (&farfence_process_7.attaching) Mutex;  // Another thread may have held it.
+  new (&farfence_process_8.attaching) Mutex;  // Another thread may have held it.
   if (childs_stack != 0) call.stack = childs_stack;
   return 0;
 }

@@ -60,8 +60,8 @@ void make_heap_far(Attachment& attachment);
 // The caller's stack may be a coroutine's, or a signal's.
 void attach_now() {
   alignas(16) static std::array<std::byte, 128 << 10> stack;
-  const std::lock_guard lock(farfence_process_7.attaching);
-  farfence_process_7.attaching.stay_killable();
+  const std::lock_guard lock(farfence_process_8.attaching);
+  farfence_process_8.attaching.stay_killable();
   auto work = [] {
     if (!heap_is_far) make_heap_far(*own_attachment);  // A signal's handler may have come first.
   };
@@ -184,7 +184,7 @@ void attach_patiently(Attachment& attachment) {
       give_up(Message({hidden->view(), " (does a sandbox hide it?)"}).view());
     if (attempt == kSilentAttempts) complain({failure->reason.view(), "; waiting for it"});
     sys(SYS_nanosleep, &kPatience, nullptr);
-    farfence_process_7.attaching.admit_unhandled_signals();
+    farfence_process_8.attaching.admit_unhandled_signals();
   }
 }
 
@@ -322,7 +322,7 @@ void ready_older_libc(int argc, char** arguments, char** environment) {
   MaybeFailure failure = divert_calls(*own_attachment, handle_preloaded_call, site_list);
   if (!failure) failure = replace_functions(misses_functions);
   if (failure) give_up(failure->reason.view());
-  farfence_process_7.attach_in_run = attach_when_asked;
+  farfence_process_8.attach_in_run = attach_when_asked;
   if (invitation->hello.spec.heap == channel::Heap::far) {
     start_heap(misses_functions);
   } else {

@@ -33,6 +33,7 @@ class Practice:
     def __init__(self, cluster, name, **options):
         self.cluster, self.name = cluster, name
         self.process = cluster.start(HABITS, name=name, reserve="64M", limit="64M", **options)
+        self.do("seal", 0)
 
     def do(self, habit, steps):
         """Returns the partition's figures, and how much each has risen."""
@@ -53,7 +54,6 @@ def practise(cluster, request):
 
     def start(**options):
         started.append(Practice(cluster, f"habits{id(request)}", **options))
-        started[-1].do("seal", 0)
         return started[-1]
 
     yield start
@@ -70,10 +70,10 @@ def test_unwritten_memory_takes_no_frame_to_read(practise, wait):
     assert practice.do("unwritten", 100)[1]["faults"] < 20
 
 
-def test_unwritten_memory_takes_no_frame_after_a_restart(cluster, practise):
-    practice = practise()
+def test_unwritten_memory_takes_no_frame_after_a_restart(make_cluster):
+    practice = Practice(make_cluster(cache="256M", donor_size="1G"), "habits")
     practice.do("unwritten", 100)
-    cluster.restart("host0")
+    practice.cluster.restart("host0")
     figures, risen = practice.do("unwritten", 100)
     assert figures["resident_bytes"] < 32 * MiB and risen["faults"] < 20 and risen["pages_written"] == 0
 
@@ -99,14 +99,16 @@ def test_growing_blocks_are_not_copied_through_the_network(cluster):
     program.kill()
 
 
-def test_writes_that_race_with_reads_of_zeros_outlast_the_host_daemon(cluster):
+def test_writes_that_race_with_reads_of_zeros_outlast_the_host_daemon(make_cluster):
+    cluster = make_cluster(cache="64M", donor_size="1G")
     program = cluster.start(["env", f"QUOTA_BYTES={QUOTA}", PROGRAM, "--gtest_brief=1",
                              "--gtest_filter=UnwrittenMemory.KeepsWritesThatRaceWithReads"], name="racer", limit=QUOTA)
+
+    def faults():
+        return sum(row["faults"] for row in cluster.partitions("racer"))
+
     dice = random.Random(1)
     for _ in range(8):
-        def faults():
-            return sum(row["faults"] for row in cluster.partitions("racer"))
-
         goal = faults() + dice.randrange(1, 100)
         wait_until(lambda goal=goal: program.poll() is not None or faults() >= goal)
         cluster.restart("host0")

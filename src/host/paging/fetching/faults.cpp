@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "host/paging/fetching/zero_pages.h"
 #include "host/paging/parents_copies.h"
 
 namespace farfence::host {
@@ -125,6 +126,8 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
   switch (const PageState state = context_.table.state(page)) {
     case PageState::absent:
       return serve_absent(fault, now);
+    case PageState::zeros:
+      return serve_zeros(fault, now);
     case PageState::loading:
       return serve_loading(fault, now);
     case PageState::outbox:
@@ -149,6 +152,21 @@ bool Faults::serve_without_room(const Fault& fault, Instant now) {
   if (context_.committed(fault.page) ? fault.hinted || room_.await_home(fault, now) : room_.await(fault, now))
     return false;
   return !long_waits_.came_back(fault.page, /*revision=*/0) || room_.fail(fault, now);
+}
+
+bool Faults::serve_zeros(const Fault& fault, Instant now) {
+  constexpr uint64_t kFramesLeftForDemand = 8;
+  const Page page = fault.page;
+  if (!fault.write && !fault.protection) return mend_zero_page(context_, page);
+  if (finder_.must_give_way(page, now) || !finder_.find_frame(/*write=*/true, now)) return false;
+  context_.zero_readers.note_write_to_zeros(fault);
+  consult_policy(fault, Absence::fresh, now);
+  context_.admit(page, /*dirty=*/true, Arrival::fresh);
+  if (!context_.space.unprotect({page, 1})) return false;
+  if (context_.frozen() || eviction_.short_of_replicas() || context_.table.inherited.is_counting()) return true;
+  prefetch_.start(ahead_);
+  for (const PageRange pages : ahead_.ranges) lift_zero_pages(context_, pages, kFramesLeftForDemand);
+  return true;
 }
 
 bool Faults::serve_loading(const Fault& fault, Instant now) {
@@ -211,6 +229,7 @@ bool Faults::serve_absent(const Fault& fault, Instant now) {
     refuse(page);
     return true;
   }
+  if (version == 0 && wants_zero_page(context_, fault) && show_zero_pages(context_, fault)) return true;
   if (finder_.must_give_way(page, now) || !finder_.find_frame(fault.write, now)) return false;
   // A worker inside the gate may get to the page first. Then its load wakes this thread too.
   if (version == 0 || context_.run.latency_class) {

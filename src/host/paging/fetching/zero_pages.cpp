@@ -84,6 +84,17 @@ bool show_zero_pages(Context& context, const Fault& fault) {
   return is_shown;
 }
 
+bool mend_zero_page(Context& context, Page page) {
+  const auto runs = context.surroundings.resident({page, 1});
+  const bool is_gone = runs && runs->empty();
+  const auto forget = [&] {
+    if (context.table.state(page) == PageState::zeros) context.table.set_state(page, PageState::absent);
+  };
+  if (is_gone && !context.drops.while_still(forget)) return false;
+  context.space.wake({page, 1});
+  return true;
+}
+
 void lift_zero_pages(Context& context, PageRange pages, uint64_t spare_frames) {
   const auto may_lift = [&](Page page) {
     return context.table.state(page) == PageState::zeros && context.may_dirty(page) &&
