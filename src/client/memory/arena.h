@@ -97,8 +97,8 @@ class Arena {
   // A place for a new mapping. If there is none, the refusal is told and counted.
   std::optional<PageRange> find_place(size_t bytes);
 
-  // Has the daemon fill so many free pages with zeros. They stay free, but are no place that is found. Empty if
-  // that cannot be done.
+  // Has the daemon fill so many free pages with zeros. They stay free, but are no place that is found. Empty
+  // if that cannot be done.
   PageRange fill_free(uint32_t count);
   // Maps such pages, readable and writable. False if some other mapping has taken their place since.
   bool map_filled(PageRange pages);

@@ -107,7 +107,8 @@ long MemoryCalls::mmap(uintptr_t address, size_t bytes, int protection, int flag
   const Span wanted = span_of(address, bytes);
   const bool vacant = wanted.wholly_inside() && arena_.regions().all_free(wanted.inside);
 
-  if ((flags & kFixed) == 0 && !vacant && far && new_mappings_far_) return map_anywhere(bytes, protection, flags);
+  if ((flags & kFixed) == 0 && !vacant && far && new_mappings_far_)
+    return map_anywhere(bytes, protection, flags);
   if ((flags & kFixed) == 0 ? !vacant : wanted.outside())
     return sys_mmap(address, bytes, protection, flags, fd, offset);
   if ((flags & MAP_FIXED_NOREPLACE) != 0 && !vacant) return -EEXIST;

@@ -22,7 +22,8 @@ class LazyFrees {
     if (freed == nullptr) return false;
     const bool is_reused = freed->all(true, *pages) && !attachment.arena.is_filled_ahead(*pages);
     if (!is_reused) freed->set(*pages, true);
-    return !has_paged_lately(channel.statistics) && is_reused && all_used_are_resident(attachment.arena, *pages);
+    return !has_paged_lately(channel.statistics) && is_reused &&
+           all_used_are_resident(attachment.arena, *pages);
   }
 
  private:

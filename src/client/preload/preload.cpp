@@ -253,7 +253,9 @@ int own_msync(uintptr_t address, size_t bytes, int flags) {
 }
 
 // Without a pad, the heap would have to grow and be filled again at the next allocation.
-int own_malloc_trim(size_t pad) { return libcs_malloc_trim(heap_is_far ? std::max(pad, kTrimPadBytes) : pad); }
+int own_malloc_trim(size_t pad) {
+  return libcs_malloc_trim(heap_is_far ? std::max(pad, kTrimPadBytes) : pad);
+}
 
 int own_fork() { return fork_through_libc(*own_attachment, libcs_fork); }
 

@@ -64,7 +64,9 @@ bool PageTable::occupy(Page page, PageWord flags, uint64_t most_held) {
 uint32_t PageTable::take_for_zeros(PageRange pages) {
   Page page = pages.first;
   for (; page < pages.end(); ++page) {
-    if (PageWord before{}; !word_of(page).compare_exchange_strong(before, PageWord{.state = PageState::zeros})) break;
+    if (PageWord before{};
+        !word_of(page).compare_exchange_strong(before, PageWord{.state = PageState::zeros}))
+      break;
     ++held_in(extent_of(page));
     unrecovered.note_known(page);
   }

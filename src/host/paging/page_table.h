@@ -57,7 +57,8 @@ class PageTable {
   // Gives an absent page a frame, and makes it loading. False if it is not absent, or if `most_held` frames
   // are held already.
   [[nodiscard]] bool occupy(Page page, PageWord flags, uint64_t most_held);
-  // Makes the first pages `zeros`, as far as they are absent, and returns how many. They are not yet resident.
+  // Makes the first pages `zeros`, as far as they are absent, and returns how many. They are not yet
+  // resident.
   [[nodiscard]] uint32_t take_for_zeros(PageRange pages);
   // Returns what the word was, or nothing if its state was not `from`. Neither state may be absent.
   [[nodiscard]] std::optional<PageWord> change(Page page, PageState from, PageState to);

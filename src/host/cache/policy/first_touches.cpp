@@ -45,8 +45,8 @@ PageRange FirstTouches::block_around(Page page) const {
   for (const auto [pages, touches] : kDensities) {
     if (touches_in(block_of(page, pages)) >= touches) return block_of(page, pages);
   }
-  const bool has_neighbour =
-      (page > 0 && queues_.is_resident(page - 1)) || (page + 1 < kArenaPages && queues_.is_resident(page + 1));
+  const bool has_neighbour = (page > 0 && queues_.is_resident(page - 1)) ||
+                             (page + 1 < kArenaPages && queues_.is_resident(page + 1));
   return block_of(page, has_neighbour ? kFilledBlock : 1);
 }
 

@@ -212,8 +212,9 @@ Result<std::vector<ResidentRun>> Userfault::resident(int tid, PageRange pages) c
       for (Page page = page_at(from); page < page_at(to); page = next) {
         next = std::min(page_at(to), first_page_of(extent_of(page) + 1));
         if ((kinds & kernel::kPageIsPresent) != 0) {
-          runs.push_back({.pages = {page, next - page}, .dirty = (kinds & kPageIsUnprotected) != 0,
- .zeros = (kinds & kernel::kPageIsZeros) != 0});
+          runs.push_back({.pages = {page, next - page},
+                          .dirty = (kinds & kPageIsUnprotected) != 0,
+                          .zeros = (kinds & kernel::kPageIsZeros) != 0});
         } else if (!list_swapped(pagemap, {page, next - page}, runs)) {
           return fail_errno("cannot read its page map");
         }

@@ -22,7 +22,8 @@ std::vector<ResidentRun> without(std::span<const ResidentRun> runs, std::span<co
     for (Page first = pages.first; first < pages.end();) {
       while (!gaps.empty() && gaps.front().end() <= first) gaps = gaps.subspan(1);
       const PageRange gap = gaps.empty() ? PageRange{pages.end(), 0} : gaps.front();
-      if (gap.first > first) rest.push_back({{first, std::min(gap.first, pages.end()) - first}, dirty, zeros});
+      if (gap.first > first)
+        rest.push_back({{first, std::min(gap.first, pages.end()) - first}, dirty, zeros});
       first = gap.end();
     }
   }

@@ -163,7 +163,8 @@ bool Faults::serve_zeros(const Fault& fault, Instant now) {
   consult_policy(fault, Absence::fresh, now);
   context_.admit(page, /*dirty=*/true, Arrival::fresh);
   if (!context_.space.unprotect({page, 1})) return false;
-  if (context_.frozen() || eviction_.short_of_replicas() || context_.table.inherited.is_counting()) return true;
+  if (context_.frozen() || eviction_.short_of_replicas() || context_.table.inherited.is_counting())
+    return true;
   prefetch_.start(ahead_);
   for (const PageRange pages : ahead_.ranges) lift_zero_pages(context_, pages, kFramesLeftForDemand);
   return true;

@@ -67,8 +67,7 @@ PageRange show(Context& context, PageRange pages) {
 
 bool wants_zero_page(const PlainContext& context, const Fault& fault) {
   return context.zero_readers.may_be_read(fault) && context.committed(fault.page) &&
- context.in_use(fault.page) &&
-         context.channel.ends.both_have(channel::kZeroPages);
+         context.in_use(fault.page) && context.channel.ends.both_have(channel::kZeroPages);
 }
 
 bool show_zero_pages(Context& context, const Fault& fault) {
@@ -78,8 +77,7 @@ bool show_zero_pages(Context& context, const Fault& fault) {
   context.drops.while_still([&] {
     const PageRange run =
         context.zero_readers.note_zeros_for(fault) ? empty_run_around(context, page) : PageRange{page, 1};
-    is_shown =
-        show(context, run).contains(page) || show(context, {page, run.end() - page}).contains(page);
+    is_shown = show(context, run).contains(page) || show(context, {page, run.end() - page}).contains(page);
   });
   return is_shown;
 }

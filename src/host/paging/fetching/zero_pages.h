@@ -16,7 +16,7 @@ namespace farfence::host {
 
 // Serves such a fault, and spares its empty neighbours theirs. False if the page needs a frame after all.
 [[nodiscard]] bool show_zero_pages(Context& context, const Fault& fault);
-// For a read of a page that is shown zeros already. Nearly always the report is merely old. False to try again.
+// For a read of a page that has its zeros already, which is nearly always an old report. False to try again.
 [[nodiscard]] bool mend_zero_page(Context& context, Page page);
 // Makes dirty those of the pages that are shown zeros and may be written, until only `spare_frames` are free.
 void lift_zero_pages(Context& context, PageRange pages, uint64_t spare_frames);
