@@ -4,7 +4,7 @@ add_link_options(-fno-sanitize=all)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/programs)
 
 add_library(behaviour_support STATIC behaviour/support/memory.cpp behaviour/support/pattern.cpp)
-target_include_directories(behaviour_support PUBLIC behaviour)
+target_include_directories(behaviour_support PUBLIC behaviour PRIVATE ${PROJECT_SOURCE_DIR}/src)
 
 # The preload knows an allocator by the name of its library.
 add_library(jemalloc_stand_in SHARED behaviour/support/allocator.cpp)

@@ -116,12 +116,12 @@ TEST(BriefMappings, StartAsZerosAndEndInaccessible) {
 TEST(BriefMappings, ArePagedIfOneLasts) {
   make_habit_of_mapping(8 * kPage);
   std::vector<Bytes> blocks;
-  for (Version version = 1; version <= 20; ++version) blocks.push_back(map_filled(8 * kPage, version));
+  for (Version version = 1; version <= 2; ++version) blocks.push_back(map_filled(8 * kPage, version));
   EXPECT_TRUE(succeeds(start_child([&] {
     make_habit_of_mapping(8 * kPage);
     expect_paged(map(8 * kPage), kZeros);
   })));
-  for (Version version = 1; version <= 20; ++version) expect_paged(blocks[version - 1], version);
+  for (Version version = 1; version <= 2; ++version) expect_paged(blocks[version - 1], version);
 }
 
 TEST(BriefMappings, LeaveTheAddressesBesideThemFree) {

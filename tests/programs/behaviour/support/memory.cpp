@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <cinttypes>
 #include <csetjmp>
@@ -12,6 +13,8 @@
 #include <fstream>
 #include <system_error>
 #include <vector>
+
+#include "base/linux.h"
 
 namespace behaviour {
 namespace {
@@ -88,6 +91,24 @@ size_t resident_pages(Bytes bytes) {
   std::vector<unsigned char> flags((lead + bytes.size() + kPage - 1) / kPage);
   must(mincore(bytes.data() - lead, lead + bytes.size(), flags.data()));
   return std::ranges::count_if(flags, [](unsigned char flag) { return (flag & 1) != 0; });
+}
+
+size_t zero_pages(Bytes bytes) {
+  namespace kernel = farfence::kernel;
+  const auto start = reinterpret_cast<uintptr_t>(bytes.data());
+  std::array<kernel::PageRegion, 256> found{};
+  kernel::PagemapScan scan{.start = start - (start % kPage),
+                           .end = start + bytes.size(),
+                           .regions = found.data(),
+                           .region_count = found.size(),
+                           .all_of = kernel::kPageIsZeros};
+  const int pagemap = open("/proc/thread-self/pagemap", O_RDONLY | O_CLOEXEC);
+  const int count = std::max(ioctl(pagemap, kernel::kPagemapScan, &scan), 0);
+  close(pagemap);
+  size_t zeros = 0;
+  for (const kernel::PageRegion& region : std::span(found).first(count))
+    zeros += (region.end - region.start) / kPage;
+  return zeros;
 }
 
 size_t mapping_count() {

@@ -30,6 +30,8 @@ void advise(Bytes bytes, int advice);
 int file_holding(Bytes contents, int flags = 0);
 
 size_t resident_pages(Bytes bytes);
+// Those of them that have the kernel's page of zeros, and so no frame. None if /proc does not say.
+size_t zero_pages(Bytes bytes);
 size_t mapping_count();
 // Whether a userfaultfd serves the address.
 bool is_far(const void* address);

@@ -42,6 +42,7 @@ void evict_all_but(Bytes bytes, size_t pages_left) {
   if (!runs_far()) return;
   const auto count_from = std::chrono::steady_clock::now() + kUncountedTime;
   for (size_t pushes = 0; resident_pages(bytes) > pages_left;) {
+    if (pushes > kPushesPerSweep && resident_pages(bytes) <= pages_left + zero_pages(bytes)) return;
     if (std::chrono::steady_clock::now() >= count_from &&
         pushes++ == kSweepsBeforeGivingUp * kPushesPerSweep) {
       throw std::runtime_error(std::to_string(resident_pages(bytes)) + " pages are never evicted");

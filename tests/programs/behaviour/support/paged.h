@@ -18,7 +18,7 @@ inline bool runs_far() { return quota_bytes() != 0; }
 inline constexpr size_t kBeyondQuota = 32 * kMiB;
 inline constexpr size_t kBlockPages = 256;
 
-// Touches other memory until no page of `bytes` is resident. Throws if some never leave.
+// Touches other memory until no page of `bytes` has a frame. Throws if some never leave.
 void evict(Bytes bytes);
 void evict_all_but(Bytes bytes, size_t pages_left);
 // Checks `bytes`, and then that they are still paged: they leave, come back, and their writes are seen.
