@@ -108,7 +108,7 @@ void Readers::try_to_start_thread() try {
 
 // Threads start one after another, and each gets requests only once it has a heap.
 void Readers::follow_load() try {
-  if (stand_in_ && has_read_) stand_in_->start();
+  if (stand_in_) stand_in_->call_if_needed();
   if (wanted_ == sharing_) return;
   const size_t wanted = std::min<size_t>(wanted_, most_threads(options_.traffic));
   if (threads_.size() < wanted && threads_.size() == working_) try_to_start_thread();
@@ -151,14 +151,13 @@ void Readers::work(size_t index) {
       wanted_ = count.wanted(began);
       count_changed_.set();
     }
-    if (stand_in_) stand_in_->note_step(index, began);
+    if (stand_in_ && stand_in_->note_step(index, began)) count_changed_.set();
     const auto request = intake.next();
     const Instant now = clock_now();
     if (request) {
       if (serve_(*port, *request, options_.traffic, now) == wire::Kind::read) {
         spinner.spin_for(spin_after(*request, now), now);
         if (index == 0) latest.remember(*request);
-        if (!has_read_ && !has_read_.exchange(true)) count_changed_.set();
       }
     } else if (!may_spin(index, now) || !spinner.spin_once()) {
       if (stand_in_) stand_in_->note_sleep(index);

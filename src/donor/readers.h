@@ -58,7 +58,6 @@ class Readers {
   std::atomic<size_t> working_ = 0;
   std::atomic<size_t> sharing_ = 1;
   std::atomic<bool> stopping_ = false;
-  std::atomic<bool> has_read_ = false;
   Event stopped_;
   std::optional<StandIn> stand_in_;  // For services, if threads may spin.
   std::vector<std::jthread> threads_;

@@ -6,11 +6,11 @@
 
 #include <fstream>
 #include <map>
-#include <semaphore>
 
 #include "donor/backlog.h"
 #include "donor/thread_count.h"
 #include "net/test_cluster.h"
+#include "net/waiter.h"
 #include "wire/codec.h"
 
 namespace farfence::donor {
@@ -99,25 +99,37 @@ TEST_F(Reading, AQuietHostDoesNotWaitBehindAFlood) {
   EXPECT_LT(quiet_hosts_place, kFlood / 2);
 }
 
-TEST_F(Reading, AReaderThatHasStoppedKeepsOnlyTheRequestInItsHand) {
+TEST_F(Reading, AReaderThatKeepsStoppingHoldsUpOnlyTheRequestInItsHand) {
+  constexpr uint64_t kStops = 1;
+  constexpr uint64_t kOther = 2;
   net::TestCaller host;
   ASSERT_TRUE(connect(host));
-  std::binary_semaphore goes_on(0);
+  std::atomic<bool> has_stopped = false;
+  std::atomic<bool> was_passed = false;
   Readers readers({Traffic::urgent, "reader", Precedence::ordinary, 1, /*spin=*/1ms}, *listener, crowding,
                   count_changed, saturation,
                   [&](net::ListenerPort&, const net::Request& request, Traffic, Instant) {
+                    if (wire::header_of(request.message).id == kStops) {
+                      has_stopped = true;
+                      std::this_thread::sleep_for(20ms);
+                      has_stopped = false;
+                    }
+                    if (has_stopped) was_passed = true;
                     ++served;
-                    if (wire::header_of(request.message).id == 2) goes_on.acquire();
                     return wire::Kind::read;
                   });
-  for (uint64_t id = 1; id <= 2; ++id) {
-    send(host, Traffic::urgent, id);
-    EXPECT_TRUE(net::eventually([&] { return served == id; }));
-  }
-  readers.follow_load();
-  for (uint64_t id = 3; id <= 50; ++id) send(host, Traffic::urgent, id);
-  EXPECT_TRUE(net::eventually([&] { return served == 50; }));
-  goes_on.release();
+  uint64_t sent = 0;
+  EXPECT_TRUE(net::eventually([&] {
+    if (net::wait_readable({count_changed.fd()}, clock_now()) != 0) {
+      count_changed.clear();
+      readers.follow_load();
+    }
+    if (served == sent) {
+      for (const uint64_t id : {kStops, kOther}) send(host, Traffic::urgent, id);
+      sent += 2;
+    }
+    return was_passed.load();
+  }));
 }
 
 // Its stack stands in for whatever takes the room after that has been checked.

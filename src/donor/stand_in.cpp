@@ -11,7 +11,8 @@ namespace {
 constexpr Duration kLookEvery = 200us;
 constexpr Duration kLongestStep = 60us;  // A read of 15 pages takes half of this.
 constexpr Duration kSpinAfterRead = 1ms;
-constexpr Duration kDozeAfter = 2ms;
+constexpr Duration kStall = 500us;
+constexpr Duration kNeededAfterStall = 500ms;
 
 }  // namespace
 
@@ -20,7 +21,9 @@ StandIn::~StandIn() {
   called_.set();
 }
 
-void StandIn::start() try {
+void StandIn::call_if_needed() try {
+  if (clock_now() >= needed_until_.load()) return;
+  called_.set();
   if (thread_.joinable()) return;
   require_room_for_thread();
   thread_ = std::jthread([this] { work(); });
@@ -28,10 +31,11 @@ void StandIn::start() try {
   return;  // Out of threads. Hosts ask the other copy.
 }
 
-void StandIn::note_step(size_t reader, Instant now) {
-  readers_[reader].seen_at.store(now, std::memory_order_relaxed);
-  readers_[reader].is_awake.store(true, std::memory_order_relaxed);
-  if (dozes_.load(std::memory_order_relaxed) && dozes_.exchange(false)) called_.set();
+bool StandIn::note_step(size_t index, Instant now) {
+  Reader& reader = readers_[index];
+  const bool had_stalled = reader.has_stopped_for(kStall, now);
+  reader.seen_at.store(now, std::memory_order_relaxed);
+  return had_stalled && needed_until_.exchange(now + kNeededAfterStall) <= now;
 }
 
 void StandIn::work() {
@@ -41,23 +45,18 @@ void StandIn::work() {
   std::vector<int> sockets;
   while (!stopping_) {
     const Instant now = clock_now();
-    Instant due = kNever;
+    Instant due = now < needed_until_.load() ? now + kLookEvery : kNever;
     bool answered = false;
     sockets.assign({called_.fd()});
     for (size_t reader = 0; reader < readers_.size(); ++reader) {
-      const Instant seen_at = readers_[reader].seen_at.load(std::memory_order_relaxed);
-      const bool is_awake = readers_[reader].is_awake.load(std::memory_order_relaxed);
-      if (is_awake || now - seen_at < kDozeAfter) due = std::min(due, now + kLookEvery);
-      const bool has_stopped = is_awake && now - seen_at > kLongestStep;
       const bool holds_requests = ports_[reader] && ports_[reader]->next_due() != kNever;
-      if (!has_stopped && !holds_requests) continue;
+      if (!readers_[reader].has_stopped_for(kLongestStep, now) && !holds_requests) continue;
       answered |= answer_for(reader);
       sockets.push_back(ports_[reader]->fd());
       due = std::min(due, ports_[reader]->next_due());
     }
     if (answered && !crowding_.at(now)) spinner.spin_for(kSpinAfterRead, now);
     if (answered || (sockets.size() > 1 && spinner.spin_once())) continue;
-    dozes_ = due == kNever;  // A reader that has just woken sees this at its next step.
     if ((net::wait_readable(sockets, due) & 1) != 0) called_.clear();
   }
 }

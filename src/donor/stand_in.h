@@ -1,6 +1,6 @@
 // A reader that loses its core, to another thread or to the hypervisor, may not get it back for milliseconds.
-// So while reads keep coming, one more thread wakes now and then, and answers those of any reader that has
-// stopped. See journal/lost-cores.md.
+// So one more thread wakes now and then, and answers the reads of any reader that has stopped. That slows
+// every read a little, so it does so only while readers keep losing their cores. See journal/lost-cores.md.
 #pragma once
 
 #include <functional>
@@ -22,17 +22,21 @@ class StandIn {
       : listener_(listener), crowding_(crowding), serve_(std::move(serve)) {}
   ~StandIn();
 
-  // For one thread. It does nothing a second time, or without room for a thread.
-  void start();
+  // For one thread. It takes too long for a reader.
+  void call_if_needed();
 
-  // Each reader calls these two: at every step that it takes, and before it sleeps.
-  void note_step(size_t reader, Instant now);
-  void note_sleep(size_t reader) { readers_[reader].is_awake.store(false, std::memory_order_relaxed); }
+  // Each reader calls these two: at every step that it takes, and before it sleeps. The first returns
+  // whether call_if_needed is due.
+  [[nodiscard]] bool note_step(size_t index, Instant now);
+  void note_sleep(size_t index) { readers_[index].seen_at.store(kNever, std::memory_order_relaxed); }
 
  private:
   struct alignas(64) Reader {
-    std::atomic<Instant> seen_at{};
-    std::atomic<bool> is_awake = false;
+    [[nodiscard]] bool has_stopped_for(Duration time, Instant now) const {
+      return seen_at.load(std::memory_order_relaxed) < now - time;
+    }
+
+    std::atomic<Instant> seen_at = kNever;  // While it sleeps.
   };
 
   void work();
@@ -45,7 +49,7 @@ class StandIn {
   std::vector<Reader> readers_{listener_.sockets(Traffic::urgent)};
   std::vector<std::unique_ptr<net::ListenerPort>> ports_{readers_.size()};
   Event called_;
-  std::atomic<bool> dozes_ = false;
+  std::atomic<Instant> needed_until_{};
   std::atomic<bool> stopping_ = false;
   std::jthread thread_;
 };
