@@ -257,12 +257,15 @@ long MemoryCalls::advise_far(const Region& region, int advice) {
     case MADV_POPULATE_READ:
       return LongCall::in_steps(region.pages,
                                 [&](PageRange some) { return arena_.on_pages(SYS_madvise, some, advice); });
+    case MADV_PAGEOUT:
+      if (region.usage.backed && !region.usage.locked && (region.usage.protection & PROT_WRITE) == 0)
+        arena_.write_back(region.pages);
+      return 0;
     case MADV_NORMAL:
     case MADV_RANDOM:
     case MADV_SEQUENTIAL:
     case MADV_WILLNEED:
     case MADV_COLD:
-    case MADV_PAGEOUT:
     case MADV_MERGEABLE:
     case MADV_UNMERGEABLE:
     case MADV_HUGEPAGE:

@@ -49,6 +49,12 @@ bool may_wait_for_pages(const SystemCall& call) {
   return call.number == SYS_mlock || call.number == SYS_mlock2 || call.number == SYS_mincore;
 }
 
+bool may_write_back(const SystemCall& call) {
+  if (call.number == SYS_madvise) return call.arguments[2] == MADV_PAGEOUT;
+  return (call.number == SYS_mprotect || call.number == SYS_pkey_mprotect) &&
+         (call.arguments[2] & PROT_WRITE) == 0;
+}
+
 // See Arena::take_back.
 bool has_foreign_pages(const Arena& arena, uintptr_t address, size_t bytes) {
   const std::optional<PageRange> pages = arena.pages_at(address, bytes);
@@ -61,8 +67,7 @@ std::unique_lock<Mutex> lock_for_range(const Attachment& attachment, const Syste
   if (call.number == SYS_mincore)
     return arena.mutex().lock_or_borrow([] { return false; });  // It may write to a held page.
   const std::optional<PageRange> pages = arena.pages_at(call.arguments[0], call.arguments[1]);
-  const bool writes_back = (call.number == SYS_mprotect || call.number == SYS_pkey_mprotect) &&
-                           (call.arguments[2] & PROT_WRITE) == 0 && pages && pages->count > kExtentPages &&
+  const bool writes_back = may_write_back(call) && pages && pages->count > kExtentPages &&
                            !attachment.host.evictor.channel().unprotected.all(false, *pages);
   return writes_back || may_wait_for_pages(call)
              ? LongCall::lock_to_fetch(arena, call.arguments[0], call.arguments[1])

@@ -15,6 +15,7 @@ PROTECTORS = """
 import ctypes, mmap, threading, time
 def protect(memory):
     ctypes.CDLL(None).mprotect(ctypes.byref(ctypes.c_char.from_buffer(memory)), len(memory), mmap.PROT_READ)
+    ctypes.CDLL(None).madvise(ctypes.byref(ctypes.c_char.from_buffer(memory)), len(memory), 21)  # MADV_PAGEOUT
 blocks, longest = [mmap.mmap(-1, 40 << 20, mmap.MAP_PRIVATE) for _ in range(2)], 0
 for block in blocks:
     block[::4096] = b"x" * (len(block) // 4096)

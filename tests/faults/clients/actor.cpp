@@ -227,8 +227,11 @@ constexpr Verb kVerbs[] = {
     {"written", [](long, long) { return area.written_mib(); }},
     {"clear", [](long, long) { return std::memset(area.base(), 0, area.bytes()), 0L; }},
     {"discard", [](long kib, long period_kib) { return area.discard(kib << 10, period_kib << 10); }},
-    {"protect",
-     [](long how, long) { return outcome(mprotect(area.base(), area.bytes(), static_cast<int>(how))); }},
+    {"protect",  // Pages that it makes unwritable are also written back.
+     [](long how, long) {
+       const int result = mprotect(area.base(), area.bytes(), static_cast<int>(how));
+       return outcome(result != 0 ? result : madvise(area.base(), area.bytes(), MADV_PAGEOUT));
+     }},
     {"lock", [](long, long) { return outcome(mlock(area.base(), area.bytes())); }},
     {"move", [](long, long) { return area.move(); }},
     {"free-former-at-sigbus", free_at_sigbus},  // MICROSECONDS that the handler takes

@@ -44,11 +44,12 @@ void run_all(std::deque<Worker>& workers, void (Worker::*task)()) {
   start_all(workers, [task](Worker& worker, const std::stop_token&) { (worker.*task)(); });
 }
 
-// Dirty pages leave before they become read-only, and the sweep cannot have them back until they are stored.
+// Read-only pages leave when they are paged out, and the sweep cannot have them back until they are stored.
 void clean(const Region& region, std::deque<Worker>& workers) {
   const auto protect = [&](int protection) {
     for (std::byte* piece : region.pieces) {
       FARFENCE_CHECK(mprotect(piece, region.piece_pages * kPageBytes, protection) == 0);
+      FARFENCE_CHECK(madvise(piece, region.piece_pages * kPageBytes, MADV_PAGEOUT) == 0);
     }
   };
   protect(PROT_READ);

@@ -43,7 +43,10 @@ class Heap {
   void write_any(std::minstd_rand& random, size_t mib) {
     touch(random() % (mib * kPagesPerMiB), /*writing=*/true);
   }
-  int protect(int protection) { return mprotect(base_, bytes(), protection); }
+  // Pages that it makes unwritable are also written back.
+  int protect(int protection) {
+    return mprotect(base_, bytes(), protection) != 0 ? -1 : madvise(base_, bytes(), MADV_PAGEOUT);
+  }
   int set_locked(bool locked) { return locked ? mlock(base_, bytes()) : munlock(base_, bytes()); }
   void move() {
     void* const place = checked(mmap(nullptr, bytes(), PROT_NONE, kAnonymous, -1, 0));

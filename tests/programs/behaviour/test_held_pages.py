@@ -173,7 +173,8 @@ def read_only(*arguments):
     protect(mmap.PROT_READ)
     return libc.vmsplice(*arguments)
 block[:] = b"o" * len(block)
-protect(mmap.PROT_READ)  # That writes them back.
+protect(mmap.PROT_READ)
+block.madvise(21, lead, size)  # MADV_PAGEOUT, which writes them back.
 protect(mmap.PROT_READ | mmap.PROT_WRITE)
 assert block[lead:lead + size] == b"o" * size
 reader, writer = os.pipe()
