@@ -42,6 +42,8 @@ def start_recorders(rig):
         rig.recorder("service", host=0, roles="hhr", size=16 * MiB, reserve=2 * MiB, run_class="latency"),
         rig.recorder("borrowing", host=0, plain=True, roles="bbf", size=8 * MiB, limit=2 * MiB),
         rig.recorder("unbounded", host=0, roles="hs", limit=0),
+        rig.recorder("pinning", host=0, plain=True, roles="iif", size=4 * MiB, limit=MiB),
+        rig.recorder("holding", host=1, roles="ooi", size=4 * MiB, limit=MiB, run_class="latency"),
         allocating,
         rig.recorder("steady", host=1, roles="rws", size=16 * MiB, reserve=2 * MiB),
         rig.recorder("purging", host=1, roles="ppx", size=MiB, limit=2 * MiB, run_class="latency"),

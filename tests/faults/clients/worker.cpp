@@ -149,6 +149,8 @@ void Worker::work(const std::stop_token& stop) {
     for (uint32_t steps = 0; steps < kStepsBetweenRests && region_.pages() != 0; ++steps) step();
     if (role_ == Role::allocator) change_a_block();
     if (role_ == Role::mover) move_patch();
+    if (role_ == Role::holder) read_through_pipe();
+    if (role_ == Role::pinner) write_by_pinned_read();
     reap_child(WNOHANG);
     const bool forks =
         role_ == Role::forker || role_ == Role::splitter || role_ == Role::trimmer || role_ == Role::heaper;

@@ -26,6 +26,8 @@ enum class Role : char {
   trimmer = 'j',    // A splitter whose discards come from what looks like an allocator's library.
   heaper = 'k',     // Keeps its pages in blocks from malloc, trims the heap, and forks. So does its child.
   starter = 'e',    // A writer that also starts programs, which are small recorders.
+  holder = 'o',     // A writer that leaves pages in a pipe. No thread of its process may fork.
+  pinner = 'i',     // A writer that also writes by reads, which have long pinned their pages.
 };
 
 // The memory that all workers use, in equal pieces.
@@ -83,6 +85,10 @@ class Worker {
 
   void access_heap_block(uint32_t block, bool write);
   void change_heap();
+
+  void work_while_held();
+  void read_through_pipe();
+  void write_by_pinned_read();
 
   void write_command();
   void start_program();
