@@ -11,6 +11,9 @@
 
 namespace farfence::channel {
 
+// An order that moves just so many pages can have a quicker test.
+inline constexpr uint32_t kBlockPages = 512;
+
 template <uint32_t Slots>
 struct Wanted {
   [[nodiscard]] bool has(uint32_t slot) const { return (slots[slot / 64] & bit_of(slot)) != 0; }
@@ -21,6 +24,8 @@ struct Wanted {
 
   alignas(64) std::atomic<uint32_t> bell;  // Raised by the daemon, after a wish. A futex.
   std::atomic<bool> has_returner;          // By the process.
+  // By the daemon: the run is of the batch class, so a test for holders may hold its other faults up.
+  std::atomic<bool> may_test_blocks;
   // A bit for each slot of the outbox. By the daemon: the page that is moving to it is wanted back.
   alignas(64) std::array<std::atomic<uint64_t>, Slots / 64> slots;
 

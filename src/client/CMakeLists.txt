@@ -57,7 +57,7 @@ target_link_libraries(farfence_launch PUBLIC farfence_base)
 add_dependencies(farfence_launch farfence-preload)
 
 farfence_unit_test(client_test
-  SOURCES evictor/core_offers_test.cpp
+  SOURCES evictor/block_tests_test.cpp evictor/core_offers_test.cpp
           evictor/memory_tie_test.cpp evictor/page_remover_test.cpp evictor/pause_judge_test.cpp
           memory/region_map_test.cpp
           memory/shortcuts_test.cpp os/move_pages_test.cpp

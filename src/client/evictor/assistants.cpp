@@ -3,6 +3,7 @@
 #include <sys/prctl.h>
 
 #include "client/evictor/doorbell.h"
+#include "client/evictor/order_steps.h"
 #include "client/os/kernel_files.h"
 
 namespace farfence::client {
@@ -17,14 +18,13 @@ constexpr uint32_t kStarting = ~0U;
 
 constinit Word evictors_id = 0;
 
-bool has_step(const channel::Order& order, channel::Action action) {
-  const auto steps = std::span(order.steps).first(std::min(order.step_count, channel::kOrderSteps));
-  return std::ranges::find(steps, action, &channel::Step::action) != steps.end();
-}
+// Orders share a test until they have so many pages, or their moves would take about as long as it does.
+constexpr size_t kPagesForTest = 384;
+constexpr uint64_t kTicksForTest = 1'000 * kTicksPerMicrosecond;
 
-bool only_drops_in(const channel::Order& order) {
-  return has_step(order, channel::Action::drop) && !has_step(order, channel::Action::move);
-}
+bool has_moves(const channel::Order& order) { return count_steps(channel::Action::move, order) != 0; }
+bool has_only_drops(const channel::Order& order) { return pages_if_only(channel::Action::drop, order) != 0; }
+bool is_any(const channel::Order& /*order*/) { return true; }
 
 // Not libc's clone, which sets errno. The new thread has this one's registers.
 template <typename Self>
@@ -54,7 +54,7 @@ void Assistants::open(channel::Channel& channel, int doorbell, int clone_flags) 
   clone_flags_ = clone_flags;
   own_status_ = open_in(AT_FDCWD, "/proc/thread-self/status");
   start_one_at_ = 0;
-  starting_ = moving_orders_ = 0;
+  starting_ = threads_moving_ = 0;
   stopped_ = dismissed_ = false;
   for (std::atomic<uint64_t>& claimed : claimed_) claimed = 0;
   for (Word& thread_id : thread_ids_) thread_id = 0;
@@ -66,16 +66,15 @@ std::optional<uint64_t> Assistants::status_number(const char* label) const {
 }
 
 bool Assistants::carry_out_order() {
-  const std::optional<uint32_t> order = claim_order();
-  if (!order) {
+  const std::optional<uint32_t> order = claim_next();
+  if (!order && !oldest_waiting(is_any)) {
     start_one_at_ = 0;
-  } else if (oldest_waiting() && __rdtsc() >= start_one_at_) {
+  } else if (oldest_waiting(is_any) && __rdtsc() >= start_one_at_) {
     if (start_one_at_ != 0) start_one();
     start_one_at_ = __rdtsc() + kTicksOfQueueing;
   }
   if (!order) return false;
-  if (thread_ids_[PageRemover::kReturner - 1] == 0 &&
-      has_step(channel_->orders[*order], channel::Action::move))
+  if (thread_ids_[PageRemover::kReturner - 1] == 0 && has_moves(channel_->orders[*order]))
     start(PageRemover::kReturner);
   carry_out(*order, 0);
   return true;
@@ -98,10 +97,13 @@ void Assistants::await_start() const {
   while (const uint32_t starting = starting_) sleep_while(starting_, starting);
 }
 
+// A process that pauses needs only one, to drop pages during the other thread's test.
+bool Assistants::is_of_use(uint32_t assistant) const { return assistant == 1 || !channel_->pause.wanted; }
+
 void Assistants::start_one() {
   const auto index =
       static_cast<uint32_t>(std::find(thread_ids_.begin(), thread_ids_.end(), 0U) - thread_ids_.begin());
-  if (index + 1 < PageRemover::kReturner && !channel_->pause.wanted) start(index + 1);
+  if (index + 1 < PageRemover::kReturner && is_of_use(index + 1)) start(index + 1);
 }
 
 void Assistants::start(uint32_t evictor) {
@@ -127,33 +129,57 @@ void Assistants::dismiss() {
   dismissed_ = false;
 }
 
-std::optional<uint32_t> Assistants::oldest_waiting(bool only_drops) const {
+std::optional<uint32_t> Assistants::oldest_waiting(const auto& is_wanted) const {
   std::optional<uint32_t> oldest;
   for (uint32_t order = 0; order < channel::kOrders; ++order) {
     const uint64_t issued = channel_->orders[order].issued;
-    if (issued == claimed_[order] || (only_drops && !only_drops_in(channel_->orders[order]))) continue;
+    if (issued == claimed_[order] || !is_wanted(channel_->orders[order])) continue;
     if (!oldest || issued < channel_->orders[*oldest].issued) oldest = order;
   }
   return oldest;
 }
 
-std::optional<uint32_t> Assistants::claim_order(bool only_drops) {
-  while (const std::optional<uint32_t> order = oldest_waiting(only_drops)) {
+// Its place may have been given a later order meanwhile, so it looks again.
+std::optional<uint32_t> Assistants::claim_order(const auto& is_wanted) {
+  while (const std::optional<uint32_t> order = oldest_waiting(is_wanted)) {
     uint64_t claimed = claimed_[*order];
     const uint64_t issued = channel_->orders[*order].issued;
-    if (only_drops && !only_drops_in(channel_->orders[*order])) continue;  // It may be a later one by now.
-    if (claimed != issued && claimed_[*order].compare_exchange_strong(claimed, issued)) return order;
+    if (claimed != issued && is_wanted(channel_->orders[*order]) &&
+        claimed_[*order].compare_exchange_strong(claimed, issued))
+      return order;
   }
   return std::nullopt;
 }
 
-void Assistants::carry_out(uint32_t order, uint32_t evictor) {
-  const uint32_t moving = has_step(channel_->orders[order], channel::Action::move) ? 1 : 0;
-  moving_orders_ += moving;
-  remover_.carry_out(*channel_, channel_->orders[order], evictor);
+// In a process that pauses, dirty pages gather while some are tested, and then share the next pause and test.
+std::optional<uint32_t> Assistants::claim_next() {
+  const bool gathers = channel_->pause.wanted && threads_moving_ != 0;
+  return claim_order([&](const channel::Order& order) { return !gathers || !has_moves(order); });
+}
+
+void Assistants::carry_out(uint32_t first, uint32_t evictor) {
+  std::array<channel::Order*, channel::kOrders> orders{&channel_->orders[first]};
+  size_t count = 1;
+  const uint32_t moving = has_moves(*orders[0]) ? 1 : 0;
+  threads_moving_ += moving;
+  const uint64_t ticks_for_move = remover_.pauses().ticks_for_move();
+  size_t pages = pages_if_only(channel::Action::move, *orders[0]);
+  size_t steps = orders[0]->step_count;
+  const auto fits = [&](const channel::Order& order) {
+    const size_t more = pages_if_only(channel::Action::move, order);
+    return more != 0 && pages + more <= kPagesForTest &&
+           (channel_->pause.wanted || (steps + order.step_count) * ticks_for_move <= kTicksForTest);
+  };
+  for (std::optional<uint32_t> next; pages != 0 && (next = claim_order(fits)); ++count) {
+    orders[count] = &channel_->orders[*next];
+    pages += pages_if_only(channel::Action::move, *orders[count]);
+    steps += orders[count]->step_count;
+  }
+  remover_.carry_out(*channel_, std::span(orders).first(count), evictor);
   if (moving != 0) has_moved_ = true;
-  moving_orders_ -= moving;
-  channel_->orders[order].done = claimed_[order].load();
+  threads_moving_ -= moving;
+  for (channel::Order* order : std::span(orders).first(count))
+    order->done = claimed_[order - channel_->orders.data()].load();
   ring_doorbell(doorbell_);
 }
 
@@ -168,9 +194,9 @@ void Assistants::hear_wishes() {
   channel.wanted.has_returner = true;
   for (uint32_t bell = channel.wanted.bell; !dismissed_; bell = channel.wanted.bell) {
     remover_.return_wanted(channel);
-    if (const std::optional<uint32_t> order = claim_order(/*only_drops=*/true)) {
+    if (const std::optional<uint32_t> order = claim_order(has_only_drops)) {
       carry_out(*order, PageRemover::kReturner);
-    } else if (!sleep_while(channel.wanted.bell, bell, &kPeriod) && moving_orders_ == 0 &&
+    } else if (!sleep_while(channel.wanted.bell, bell, &kPeriod) && threads_moving_ == 0 &&
                !has_moved_.exchange(false)) {
       break;
     }
@@ -178,8 +204,7 @@ void Assistants::hear_wishes() {
   channel.wanted.has_returner = false;
 }
 
-// It never spins, since a running thread is interrupted for each of the others' flushes. For that reason it
-// also ends once the process pauses.
+// It never spins, since a running thread is interrupted for each of the others' flushes.
 void Assistants::assist(uint32_t evictor) {
   channel::Channel& channel = *channel_;
   ++channel.assistants;
@@ -187,8 +212,8 @@ void Assistants::assist(uint32_t evictor) {
     worked = 0;
     for (const uint64_t end = __rdtsc() + kPeriodTicks; __rdtsc() < end;) {
       const uint32_t bell = channel.evictor_bell;
-      if (dismissed_ || channel.pause.wanted) break;
-      if (const std::optional<uint32_t> order = claim_order()) {
+      if (dismissed_ || !is_of_use(evictor)) break;
+      if (const std::optional<uint32_t> order = claim_next()) {
         const uint64_t began = __rdtsc();
         carry_out(*order, evictor);
         worked += __rdtsc() - began;
@@ -198,6 +223,7 @@ void Assistants::assist(uint32_t evictor) {
     }
   }
   --channel.assistants;
+  ring_evictors(channel);  // Orders may have gathered for it.
 }
 
 }  // namespace farfence::client

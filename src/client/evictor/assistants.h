@@ -52,14 +52,17 @@ class Assistants {
   static constexpr uint32_t kMost = channel::kEvictors - 1;
 
   [[nodiscard]] std::optional<uint64_t> status_number(const char* label) const;
+  [[nodiscard]] bool is_of_use(uint32_t assistant) const;
   void start_one();
   void start(uint32_t evictor);
   void await_start() const;
 
   // These run on any of the threads. The evictor's number is zero.
-  [[nodiscard]] std::optional<uint32_t> oldest_waiting(bool only_drops = false) const;
-  std::optional<uint32_t> claim_order(bool only_drops = false);
-  void carry_out(uint32_t order, uint32_t evictor);
+  [[nodiscard]] std::optional<uint32_t> oldest_waiting(const auto& is_wanted) const;
+  std::optional<uint32_t> claim_order(const auto& is_wanted);
+  std::optional<uint32_t> claim_next();
+  // Also claims further orders, to share the first one's test.
+  void carry_out(uint32_t first, uint32_t evictor);
   static void run(Assistants* self, uint32_t evictor);
   void assist(uint32_t evictor);
   void hear_wishes();
@@ -74,8 +77,8 @@ class Assistants {
   std::atomic<bool> stopped_ = false;
   Word starting_ = 0;  // A WordLock.
   std::atomic<bool> dismissed_ = false;
-  std::atomic<uint32_t> moving_orders_ = 0;  // Those with moves that are being carried out.
-  std::atomic<bool> has_moved_ = false;      // Since the returner last looked.
+  std::atomic<uint32_t> threads_moving_ = 0;                       // Those whose orders have moves.
+  std::atomic<bool> has_moved_ = false;                            // Since the returner last looked.
   std::array<std::atomic<uint64_t>, channel::kOrders> claimed_{};  // Follows each order's `issued`.
   std::array<Word, kMost> thread_ids_{};  // The kernel clears each when its thread has gone.
   alignas(16) std::array<std::array<std::byte, 64 << 10>, kMost> stacks_;

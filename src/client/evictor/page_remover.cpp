@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "client/evictor/held_pages.h"
+#include "client/evictor/order_steps.h"
 #include "client/evictor/staying_pages.h"
 #include "client/os/kernel_files.h"
 
@@ -92,17 +93,19 @@ MaybeFailure PageRemover::open(uintptr_t arena_address, Userfaults& userfaults, 
   own_pidfd_ = sys(SYS_pidfd_open, sys(SYS_getpid), 0);
   if (own_pidfd_ < 0) return kernel_failure("open this process's pidfd", own_pidfd_);
   // A merged page could not be put back.
-  const long staging =
-      map_local(bytes_of(kPlaces), {MADV_DONTFORK, MADV_NOHUGEPAGE, MADV_UNMERGEABLE}, PROT_NONE);
+  const long staging = map_local(bytes_of(kPlaces) + kBlockBytes,
+                                 {MADV_DONTFORK, MADV_NOHUGEPAGE, MADV_UNMERGEABLE}, PROT_NONE);
   if (staging < 0) return kernel_failure("map the staging area", staging);
-  staging_ = staging;
+  mapping_ = staging;
+  staging_ = (mapping_ + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+  for (BlockTests& tests : block_tests_) tests = {};
   if (auto failure = failure_if_negative("map the staging area", open_part(staging_))) return failure;
   if (auto failure = userfaults.tie(own_filters)) return failure;
   // This is last, as the thread can do without it.
   own_memory_ = open_in(AT_FDCWD, "/proc/thread-self/mem");
   // A kernel may be set to refuse that. The page after a part of the staging area is never opened.
   char byte = 0;
-  reads_closed_pages_ = sys(SYS_pread64, own_memory_, &byte, 1, staged_at(kPlaces - 1)) == 1;
+  reads_closed_pages_ = sys(SYS_pread64, own_memory_, &byte, 1, staged_at(channel::kOrderPages)) == 1;
   return std::nullopt;
 }
 
@@ -120,7 +123,7 @@ MaybeFailure PageRemover::register_staging(std::optional<int> new_userfaultfd) {
 
 void PageRemover::close() {
   if (staging_ == 0) return;
-  sys(SYS_munmap, staging_, bytes_of(kPlaces));
+  sys(SYS_munmap, mapping_, bytes_of(kPlaces) + kBlockBytes);
   userfaults_->untie();
 }
 
@@ -128,49 +131,21 @@ bool PageRemover::prepare_for(uint32_t evictor) {
   return userfaults_->are_tied() && open_part(staged_at(evictor * kPlacesEach)) == 0;
 }
 
-void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, uint32_t evictor) {
-  const auto offer_core = [&] {
-    if (!channel.pause.wanted && evictor != kReturner) offers_[evictor].offer_if_due();  // Threads wait then.
-  };
-  offer_core();
-  Drops drops;
-  Pages remaining = order.pages;
-  const auto steps = std::span(order.steps).first(order.step_count);
-  const size_t first = evictor * kPlacesEach;
-  if (steps.empty()) return migrate_in_place(channel, order);
+void PageRemover::carry_out(channel::Channel& channel, Orders orders, uint32_t evictor) {
+  offer_core(channel, evictor);
+  const auto steps = steps_of(*orders[0]);
+  if (steps.empty()) return migrate_in_place(channel, *orders[0]);
   if (steps[0].action == Action::discard) return discard(channel, steps[0].pages);
-  size_t end = first;
-  {
-    Pauses::Moves moves(pauses_, channel.pause,
-                        std::ranges::count(steps, Action::move, &channel::Step::action));
-    for (const channel::Step& step : steps) {
-      const Pages pages = remaining.first(step.pages.count);
-      remaining = remaining.subspan(pages.size());
-      const bool is_spared = must_spare(channel, step.pages);
-      if (step.action == Action::drop && !is_spared) {
-        drops.ranges[drops.count] = {reinterpret_cast<void*>(address_of(step.pages.first)),
-                                     bytes_of(pages.size())};
-        drops.outcomes[drops.count++] = pages.data();
-        continue;
-      }
-      if (step.action != Action::move || is_spared || !userfaults_->are_tied()) {
-        report(pages, Outcome::stayed);
-        continue;
-      }
-      for (uint32_t i = 0; i < pages.size(); ++i) staged_[end + i] = {step.pages.first + i, &pages[i]};
-      offer_core();
-      moves.time(step.pages.count, [&] { move(channel, step.pages.first, end, pages); });
-      leaving_.return_wanted(channel);
-      end += pages.size();
-    }
-  }
+  Drops drops;
+  const size_t first = first_place_for(channel, orders, evictor);
+  const size_t end = take_steps(channel, orders, evictor, first, drops);
   if (end != first) settle(channel, first, end);  // It takes longer than a pause may.
   for (size_t i = first; i < end; ++i) {
     if (!is_staged(i)) continue;
     const uint32_t slot = staged_[i].ordered->slot;
     copy_page(&channel.outbox[slot], staged_at(i));
     leaving_.note_copied(slot);
-    offer_core();
+    offer_core(channel, evictor);
   }
   if (end != first) leaving_.return_wanted(channel);
   if (channel.removals.reported) {
@@ -180,6 +155,50 @@ void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, ui
   }
   for (size_t i = first; i < end; ++i) leaving_.let_go(channel, staged_[i].ordered->slot);
   Departure::settle(evictor);
+}
+
+// Not while the program's threads wait for it.
+void PageRemover::offer_core(const channel::Channel& channel, uint32_t evictor) {
+  if (!channel.pause.wanted && evictor != kReturner) offers_[evictor].offer_if_due();
+}
+
+size_t PageRemover::first_place_for(const channel::Channel& channel, Orders orders, uint32_t evictor) {
+  const size_t block = block_of(evictor);
+  const bool is_block = channel.wanted.may_test_blocks && orders.size() == 1 &&
+                        pages_if_only(Action::move, *orders[0]) == channel::kBlockPages &&
+                        block_tests_[evictor].is_worth_trying(staged_at(block));
+  return is_block ? block : evictor * kPlacesEach;
+}
+
+// Makes the moves, to the places from `first` on, and lists the drops. Returns the end of those places.
+size_t PageRemover::take_steps(channel::Channel& channel, Orders orders, uint32_t evictor, size_t first,
+                               Drops& drops) {
+  size_t move_count = 0;
+  for (const channel::Order* order : orders) move_count += count_steps(Action::move, *order);
+  Pauses::Moves moves(pauses_, channel.pause, move_count);
+  size_t end = first;
+  for (channel::Order* order : orders) {
+    Pages remaining = order->pages;
+    for (const channel::Step& step : steps_of(*order)) {
+      const Pages pages = remaining.first(step.pages.count);
+      remaining = remaining.subspan(pages.size());
+      const bool is_spared = must_spare(channel, step.pages);
+      if (step.action == Action::drop && !is_spared) {
+        drops.ranges[drops.count] = {reinterpret_cast<void*>(address_of(step.pages.first)),
+                                     bytes_of(pages.size())};
+        drops.outcomes[drops.count++] = pages.data();
+      } else if (step.action != Action::move || is_spared || !userfaults_->are_tied()) {
+        report(pages, Outcome::stayed);
+      } else {
+        for (uint32_t i = 0; i < pages.size(); ++i) staged_[end + i] = {step.pages.first + i, &pages[i]};
+        offer_core(channel, evictor);
+        moves.time(step.pages.count, [&] { move(channel, step.pages.first, end, pages); });
+        leaving_.return_wanted(channel);
+        end += pages.size();
+      }
+    }
+  }
+  return end;
 }
 
 void PageRemover::spare(PageRange pages) { spared_pages = pages; }
@@ -215,8 +234,13 @@ void PageRemover::settle(channel::Channel& channel, size_t first, size_t end) {
     leaving_.return_wanted(channel);  // The kernel may have put a return off.
     return any_held(from, to);
   };
+  const bool is_block = first % kPlacesEach != 0;
+  if (is_block && end - first == channel::kBlockPages &&
+      std::ranges::all_of(std::views::iota(first, end), [&](size_t i) { return is_staged(i); }) &&
+      block_tests_[first / kPlacesEach].shows_none_held(staged_at(first)))
+    return;
   // The first test is of the whole part, which thereby stays one mapping. A brief hold is worth no search.
-  if (any_held(first, end, kPartBytes) && test(first, end))
+  if (any_held(first, end, is_block ? kBlockBytes : kPartBytes) && test(first, end))
     for_each_held(first, end, test, [&](size_t index) { return_held(index); });
 }
 
@@ -296,7 +320,9 @@ void PageRemover::drop_by_moving(channel::Removals& removals, const Drops& drops
 void PageRemover::move(channel::Channel& channel, Page first, size_t first_staged, Pages pages) {
   const Departure departure({first, static_cast<uint32_t>(pages.size())}, first_staged / kPlacesEach);
   const uintptr_t source = address_of(first);
-  size_t stride = pages.size();  // Halves on refusal, since one move cannot span mappings.
+  // A huge page that moved whole would pass for a block that has been tested.
+  constexpr size_t kLongestStride = channel::kBlockPages / 2;
+  size_t stride = kLongestStride;  // Halves on refusal, since one move cannot span mappings.
   size_t unshared_end = 0;
   for (size_t next = 0; next < pages.size();) {
     const size_t offset = next * kPageBytes;
@@ -320,7 +346,7 @@ void PageRemover::move(channel::Channel& channel, Page first, size_t first_stage
       // It has moved uncounted, and settling brings it back. Or a debugger's read has filled its place.
       pages[next++].outcome = Outcome::stayed;
     } else if (moved != 0) {
-      stride = pages.size();
+      stride = kLongestStride;
     } else if (result == -EAGAIN) {
       sys(SYS_sched_yield);
     } else if (result == -EBUSY && next >= unshared_end) {

@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "client/evictor/block_tests.h"
 #include "client/evictor/core_offers.h"
 #include "client/evictor/leaving_pages.h"
 #include "client/evictor/page_marks.h"
@@ -20,6 +21,8 @@ class PageRemover {
   // The number of the thread that puts wanted pages back: see channel/wanted.h.
   static constexpr uint32_t kReturner = channel::kEvictors - 1;
 
+  using Orders = std::span<channel::Order* const>;
+
   MaybeFailure open(uintptr_t arena_address, Userfaults& userfaults, uint32_t own_filters);
   // Once the userfaultfd has been enabled. If that one reports removals, the staging area needs a new one.
   [[nodiscard]] MaybeFailure register_staging(std::optional<int> new_userfaultfd = {});
@@ -28,8 +31,9 @@ class PageRemover {
 
   // Before an assistant with this number starts. The evictor's own is zero.
   [[nodiscard]] bool prepare_for(uint32_t evictor);
-  // Fills in the outcomes and the outbox, and leaves `done` to the caller.
-  void carry_out(channel::Channel& channel, channel::Order& order, uint32_t evictor);
+  // Fills in the outcomes and the outbox, and leaves `done` to the caller. Several orders share a test for
+  // holders. They must have only moves, and no more pages together than one may have.
+  void carry_out(channel::Channel& channel, Orders orders, uint32_t evictor);
   void return_wanted(channel::Channel& channel) { leaving_.return_wanted(channel); }
 
   Pauses& pauses() { return pauses_; }
@@ -37,6 +41,9 @@ class PageRemover {
   [[nodiscard]] bool reads_closed_pages() const { return reads_closed_pages_; }
   [[nodiscard]] long own_pidfd() const { return own_pidfd_; }
   [[nodiscard]] uintptr_t staged_at(size_t index) const { return staging_ + (index * kPageBytes); }
+  [[nodiscard]] static size_t block_of(uint32_t evictor) {
+    return ((evictor + 1) * kPlacesEach) - channel::kBlockPages;
+  }
 
   // These two are for the process's other threads too. The kernel moves only writable pages, so dirty ones
   // that are not writable need one of two marks.
@@ -70,11 +77,15 @@ class PageRemover {
     [[nodiscard]] Pages pages_of(size_t i) const { return {outcomes[i], ranges[i].iov_len / kPageBytes}; }
   };
 
-  // Each evictor has a part of the staging area, which a gap keeps a mapping of its own.
-  static constexpr size_t kPlacesEach = channel::kOrderPages + 1;
+  // Each evictor has a part of the staging area, then a gap that keeps that a mapping of its own, and then
+  // a block that can become a huge page.
+  static constexpr size_t kPlacesEach = channel::kOrderPages + (2 * channel::kBlockPages);
   static constexpr size_t kPlaces = channel::kEvictors * kPlacesEach;
 
   [[nodiscard]] uintptr_t address_of(Page page) const { return arena_ + bytes_of(page); }
+  [[nodiscard]] size_t first_place_for(const channel::Channel& channel, Orders orders, uint32_t evictor);
+  void offer_core(const channel::Channel& channel, uint32_t evictor);
+  size_t take_steps(channel::Channel& channel, Orders orders, uint32_t evictor, size_t first, Drops& drops);
   void discard(channel::Channel& channel, PageRange pages);
   void migrate_in_place(const channel::Channel& channel, const channel::Order& order) const;
   void drop(Drops& drops, uintptr_t staged, size_t staged_bytes) const;
@@ -94,6 +105,7 @@ class PageRemover {
   [[nodiscard]] bool any_held(size_t first, size_t end, size_t least_bytes = 0) const;
 
   uintptr_t arena_ = 0;
+  uintptr_t mapping_ = 0;  // Of the staging area, which is aligned within it.
   uintptr_t staging_ = 0;  // Dirty pages stop here, to be copied once nothing can write them.
   Userfaults* userfaults_ = nullptr;
   int stagings_userfaultfd_ = -1;
@@ -104,6 +116,7 @@ class PageRemover {
   PageMarks read_only_pages_;
   LeavingPages leaving_;
   Pauses pauses_;
+  std::array<BlockTests, channel::kEvictors> block_tests_;
   std::array<CoreOffers, channel::kEvictors> offers_;
   Word removing_ = 0;                   // The channel names one ordered removal at a time.
   std::array<Staged, kPlaces> staged_;  // By place in the staging area.

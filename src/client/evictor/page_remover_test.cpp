@@ -51,7 +51,7 @@ class PageRemoverTest : public testing::Test {
     channel.orders[0].step_count = steps.size();
     std::ranges::copy(steps, channel.orders[0].steps.begin());
     for (uint32_t i = 0; i < kPages; ++i) channel.orders[0].pages.at(i) = {.slot = 100 - i};
-    remover_.carry_out(channel, channel.orders[0], 0);
+    remover_.carry_out(channel, std::array{channel.orders.data()}, 0);
     std::string report;
     for (const channel::OrderedPage& ordered : channel.orders[0].pages) {
       const auto copied = static_cast<char>(channel.outbox.at(ordered.slot).back());

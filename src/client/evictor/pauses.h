@@ -26,6 +26,8 @@ class Pauses {
       resume();
       const WordLock lock(pauses_.judging_);
       pauses_.judge_.note_order(times_, {.wanted = pause_.wanted, .made = paused_}, __rdtsc());
+      if (const uint32_t count = times_.quick + times_.slow)
+        pauses_.ticks_for_move_ = times_.slow_ticks / count;
       if (const bool wanted = pause_.allowed && pauses_.judge_.wants_pauses(); pause_.wanted != wanted)
         pause_.wanted = wanted;
     }
@@ -55,6 +57,9 @@ class Pauses {
     MoveTimes times_;
   };
 
+  // How long a scattered move has lately taken.
+  [[nodiscard]] uint64_t ticks_for_move() const { return ticks_for_move_; }
+
   // Also in a child of fork, which has none of the threads.
   void open(int doorbell) {
     doorbell_ = doorbell;
@@ -66,6 +71,7 @@ class Pauses {
   int doorbell_ = -1;
   Word judging_ = 0;
   PauseJudge judge_;
+  std::atomic<uint64_t> ticks_for_move_ = 0;
 };
 
 }  // namespace farfence::client

@@ -23,7 +23,7 @@ constexpr Duration kBetweenFaultsWhileGivingWay = 1ms;
 constexpr uint64_t kForfeitedForEachPage = 3;
 constexpr uint64_t kMostForfeited = 64;  // A fault may wait until so many pages have left.
 // In a hurry, pages leave by the block until this many are left to go, which take 50 ms at worst.
-constexpr uint32_t kBlockPages = 128;
+constexpr uint32_t kNeighbours = 128;
 constexpr uint64_t kLeftForReplacementOrder = 2048;
 
 // A busy process keeps as many frames in hand as it uses while an order queues, is carried out and is
@@ -32,7 +32,8 @@ constexpr Duration kTimeToFree = 8ms;
 constexpr uint64_t kLargestBatch = 128;        // That an order waits for.
 constexpr Duration kPressureLasts = 200ms;     // After a fault has waited for a frame, batches are smaller.
 constexpr unsigned kMostScatteredSteps = 160;  // Keeps the lock's hold short.
-constexpr uint64_t kLeastToOverlap = 16;       // Pages that are worth an order beside another.
+constexpr size_t kLeastRun = 16;
+constexpr uint64_t kLeastToOverlap = 16;  // Pages that are worth an order beside another.
 // Stopping and waking the threads takes as long as a hundred moves in a pause do: see channel/pause.h.
 constexpr unsigned kStepsForPause = 384;
 
@@ -184,11 +185,13 @@ bool Eviction::awaits_process() const {
   return awaits_order() || context_.channel.drops.turn == channel::Drops::Turn::process;
 }
 
-// Only two queue for the evictors. By the second, the process sees that it needs more of those. One more must
-// be free, since clean and dirty victims are ordered apart.
+// By the orders that queue, the process sees that it needs more evictors. Those of dirty pages may also share
+// a test for holders, so more queue then. Clean and dirty victims are ordered apart, so two must be free.
 bool Eviction::may_order() const {
   const uint64_t evictors = uint64_t{1} + context_.channel.assistants.load(std::memory_order_relaxed);
-  return busy_ < std::min<uint64_t>(evictors + 2, channel::kOrders - 1);
+  return busy_ < (context_.channel.wanted.has_returner
+                      ? channel::kOrders - 1
+                      : std::min<uint64_t>(evictors + 2, channel::kOrders - 1));
 }
 
 // A flush is no eviction, so a reservation gets the page back at once. It is clean once it is written back.
@@ -235,15 +238,32 @@ int64_t Eviction::shortfall(Instant now) const {
          static_cast<int64_t>(quota);
 }
 
+// A job that rewrites its memory in order has its pages tested by the block, if two of those can be under
+// way.
+bool Eviction::moves_blocks() const {
+  return last_moved_runs_ && !context_.run.latency_class &&
+         std::min({frames_to_keep_free(), unreserved_frames(), outbox_.capacity()}) >=
+             2 * channel::kBlockPages;
+}
+
+bool Eviction::awaits_slots_for_block(Instant now) const {
+  const uint64_t used = channel::kOutboxSlots - outbox_.free_slots().size();
+  return moves_blocks() && used + channel::kBlockPages > outbox_.capacity() && !outbox_.stalled(now) &&
+         !short_of_replicas();
+}
+
 int64_t Eviction::frames_until_due(Instant now) const {
+  if (awaits_slots_for_block(now)) return kLargestBatch;
   // Otherwise each few slots that come free would cost an order.
   if (outbox_.expected(now) > outbox_.capacity() * 3 / 4) return kLargestBatch;
   // Each order costs several wake-ups. But a service with a small quota needs what is left of its slack.
   const uint64_t smallest = context_.run.latency_class ? 0 : eviction_slack(0) / 2;
-  const uint64_t parts = pausing() ? 2 : now < pressed_until_ ? 8 : 4;
+  const uint64_t parts = now < pressed_until_ && !pausing() ? 8 : 4;
   const uint64_t largest = pausing() ? kStepsForPause : kLargestBatch;
   const uint64_t batch =
-      std::clamp(std::min(frames_to_keep_free(), unreserved_frames()) / parts, smallest, largest);
+      moves_blocks()
+          ? channel::kBlockPages
+          : std::clamp(std::min(frames_to_keep_free(), unreserved_frames()) / parts, smallest, largest);
   const int64_t attainable = std::min(shortfall(now), static_cast<int64_t>(spare_pages()));
   // An examination is about to yield better victims.
   const uint64_t overlap =
@@ -322,7 +342,8 @@ Instant Eviction::evict(bool pressed, Instant now) {
   }
   if (may_order()) order_probes(now);
   const PageTable& table = context_.table;
-  if (is_due(now) || (!busy() && (pressed || table.held() > context_.frames.target()))) {
+  if (is_due(now) ||
+      (!busy() && !awaits_slots_for_block(now) && (pressed || table.held() > context_.frames.target()))) {
     const auto wanted = static_cast<uint64_t>(std::max<int64_t>(shortfall(now), 0));
     const uint64_t spare = spare_pages();
     exhausted_ = spare == 0;
@@ -388,12 +409,12 @@ void Eviction::put_back_passed_over() {
 }
 
 void Eviction::choose_victims(uint64_t count, Instant now) {
-  count = std::min<uint64_t>(count, channel::kOrderPages);
+  count = std::min<uint64_t>(count, moves_blocks() ? channel::kBlockPages : channel::kOrderPages);
   const bool clean_only = seeks_clean_pages(now);
-  const bool shared_first = copies_in_turn_ >= kBlockPages;
+  const bool shared_first = copies_in_turn_ >= kNeighbours;
   const InheritedPages& inherited = context_.table.inherited;
   const bool by_block = leaves_by_block() && !inherited.has_many_copies(context_.frames);
-  const unsigned most_steps = by_block    ? channel::kOrderSteps - kBlockPages
+  const unsigned most_steps = by_block    ? channel::kOrderSteps - kNeighbours
                               : pausing() ? kStepsForPause
                                           : kMostScatteredSteps;
   const uint64_t most_drops = by_block ? most_steps : most_separate_drops();
@@ -434,7 +455,8 @@ void Eviction::choose_victims(uint64_t count, Instant now) {
       passed_over_.push_back(*page);
       continue;
     }
-    steps += (continues ? 0 : 1) + (by_block ? take_neighbours(*page, count) : 0);
+    const bool is_copied = dirty && !context_.channel.writable.test(*page);  // Each step of those has a test.
+    steps += (continues ? 0 : 1) + (by_block || is_copied ? take_neighbours(*page, count) : 0);
     any_dirty |= dirty;
   }
 }
@@ -463,10 +485,10 @@ bool Eviction::leaves_by_block() const {
 // Pages are removed by the run, and sent by the extent. Returns how many steps these add, at most.
 unsigned Eviction::take_neighbours(Page page, uint64_t count) {
   const bool may_write = !short_of_replicas() && !context_.map.write_targets(extent_of(page)).empty();
-  const Page first = page - page % kBlockPages;
+  const Page first = page - page % kNeighbours;
   unsigned steps = 0;
   PageState last = PageState::absent;
-  for (Page next = first; next < first + kBlockPages && victims_.size() < count; ++next) {
+  for (Page next = first; next < first + kNeighbours && victims_.size() < count; ++next) {
     const PageState state = must_stay(next) ? PageState::absent : context_.table.state(next);
     if ((state == PageState::clean || (state == PageState::dirty && may_write && may_move_more())) &&
         take(next, state)) {
@@ -537,6 +559,10 @@ void Eviction::issue(std::span<const Victim> victims) {
   }
   for (const channel::Step& each : std::span(order.steps).first(steps)) {
     if (each.action == Action::move) context_.table.inherited.release(each.pages, context_.space);
+  }
+  if (step.action == Action::move) {
+    last_moved_runs_ = victims.size() >= kLeastRun * steps;
+    context_.channel.wanted.may_test_blocks = !context_.run.latency_class;
   }
   order.step_count = steps;
   orders_[free].victims.assign(victims.begin(), victims.end());

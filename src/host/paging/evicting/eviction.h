@@ -103,6 +103,8 @@ class Eviction {
   void examine_victims(Instant now);
   [[nodiscard]] size_t free_order() const;
   [[nodiscard]] bool may_order() const;
+  [[nodiscard]] bool moves_blocks() const;
+  [[nodiscard]] bool awaits_slots_for_block(Instant now) const;
   [[nodiscard]] bool pausing() const { return context_.channel.pause.wanted; }
   [[nodiscard]] uint64_t unreserved_frames() const;
   [[nodiscard]] uint64_t frames_to_keep_free() const;
@@ -149,6 +151,7 @@ class Eviction {
 
   uint64_t total_admitted_ = 0;  // When it last followed the quota.
   Instant last_order_{};
+  bool last_moved_runs_ = false;  // The last order of dirty pages had long runs of them, as a scan's has.
   Instant pressed_until_{};
   uint64_t copies_in_turn_ = 0;  // How many more of a child's own pages than of its others have lately left.
 
