@@ -3,6 +3,7 @@ set_target_properties(farfence_cli farfence-bench farfence-runc PROPERTIES INSTA
 set(product farfence_cli farfence-bench farfence-runc farfence farfence_static farfence-preload)
 add_custom_target(product DEPENDS ${product})
 install(TARGETS ${product} RUNTIME DESTINATION bin LIBRARY DESTINATION lib ARCHIVE DESTINATION lib)
+install(TARGETS farfence-look-ahead DESTINATION lib/look-ahead)
 install(TARGETS farfence-launcher DESTINATION lib)
 install(DIRECTORY ../include/ DESTINATION include)
 install(DIRECTORY ../python/farfence DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)

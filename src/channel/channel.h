@@ -47,7 +47,7 @@ struct Step {
 
 enum class Outcome : uint32_t {
   gone = 1,
-  stayed,  // Pinned, locked or not writable: still mapped and unchanged.
+  stayed,    // Pinned, locked or not writable: still mapped and unchanged.
   returned,  // A dirty page that was wanted: mapped again. An earlier daemon takes it to have stayed.
 };
 
@@ -187,9 +187,7 @@ struct Holds {
 
 inline constexpr uint32_t kHintSlots = 1024;
 inline constexpr uint32_t kHintForWrite = 1U << 31;
-// With the feature kLooks. A look has found the page; and it had guessed a branch by then.
-inline constexpr uint32_t kHintFromLook = 1U << 30;
-inline constexpr uint32_t kHintGuessed = 1U << 29;
+inline constexpr uint32_t kHintGuessed = 1U << 30;  // A look had guessed its way. With the feature kLooks.
 
 // A writer claims slots with fetch_add on `claimed`, and stores (page + 1), with kHintForWrite if it will
 // write. The daemon zeroes what it reads. While `polling` is zero it sleeps, and a fault is what wakes it.

@@ -39,7 +39,7 @@ add_executable(farfence_cli
   commands/at_risk.cpp
   commands/daemons.cpp
   commands/doctor.cpp
-  commands/explain_set.cpp
+  commands/explain_looks.cpp commands/explain_set.cpp
   commands/explain_sizes.cpp
   commands/explain_waits.cpp
   commands/forget.cpp

@@ -9,7 +9,7 @@ function(farfence_loaded_library target)
   add_library(${target} SHARED ${ARGN} $<TARGET_OBJECTS:farfence_client> $<TARGET_OBJECTS:farfence_door>)
   farfence_loaded_code(${target})
   target_link_options(${target} PRIVATE -fno-sanitize=all -static-libstdc++ -static-libgcc
-    LINKER:-z,now,-z,nodelete,-z,defs,--gc-sections,--as-needed,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+    LINKER:-z,now,-z,nodelete,-z,defs,--gc-sections,--as-needed,--version-script=${CMAKE_CURRENT_FUNCTION_LIST_DIR}/exports.map)
 endfunction()
 
 # What all of the library, the preload and the launcher need.
@@ -17,7 +17,7 @@ add_library(farfence_door OBJECT evictor/daemon_socket.cpp traps/call_filter.cpp
 farfence_loaded_code(farfence_door)
 
 add_library(farfence_client OBJECT
-  attachment.cpp hints.cpp interface.cpp standalone.cpp
+  attachment.cpp hints.cpp interface.cpp looked_at.cpp standalone.cpp
   evictor/page_marks.cpp evictor/last_thread.cpp evictor/evictor.cpp evictor/staying_pages.cpp
   evictor/assistants.cpp evictor/identity.cpp evictor/memory_tie.cpp evictor/page_remover.cpp evictor/userfaults.cpp
   evictor/kill_notice.cpp evictor/sigbus_guard.cpp
@@ -40,8 +40,7 @@ add_library(farfence_detours OBJECT os/instructions.cpp os/libc_detours.cpp os/l
   os/site_list.cpp traps/programs_filter.cpp)
 farfence_loaded_code(farfence_detours)
 
-farfence_loaded_library(farfence-preload
-  $<TARGET_OBJECTS:farfence_invitation> $<TARGET_OBJECTS:farfence_detours>
+add_library(farfence_preloaded OBJECT
   memory/memory_calls.cpp memory/mover.cpp memory/remap.cpp
   preload/code_layout.cpp preload/exec.cpp preload/fork.cpp preload/heaps.cpp preload/nudges.cpp preload/placement.cpp preload/preload.cpp
   preload/robust_mutexes.cpp preload/served_calls.cpp preload/zeroed_purges.cpp preload/thread_exit.cpp
@@ -49,12 +48,21 @@ farfence_loaded_library(farfence-preload
   preload/splices.cpp
   preload/identity_calls.cpp preload/inheritance.cpp preload/cold_ranges.cpp preload/error_texts.cpp traps/discarded_signals.cpp
   traps/go_runtime.cpp traps/sigsys_mask.cpp traps/spare_stacks.cpp traps/trapped_calls.cpp)
-target_link_options(farfence-preload PRIVATE LINKER:-z,initfirst)
+farfence_loaded_code(farfence_preloaded)
+
+function(farfence_preload_library target)
+  farfence_loaded_library(${target} $<TARGET_OBJECTS:farfence_preloaded> $<TARGET_OBJECTS:farfence_invitation>
+    $<TARGET_OBJECTS:farfence_detours> ${ARGN})
+  target_link_options(${target} PRIVATE LINKER:-z,initfirst)
+endfunction()
+
+farfence_preload_library(farfence-preload)
+add_subdirectory(look_ahead)
 
 add_library(farfence_launch STATIC launcher/launch.cpp $<TARGET_OBJECTS:farfence_door>
   $<TARGET_OBJECTS:farfence_invitation> $<TARGET_OBJECTS:farfence_detours>)
 target_link_libraries(farfence_launch PUBLIC farfence_base)
-add_dependencies(farfence_launch farfence-preload)
+add_dependencies(farfence_launch farfence-preload farfence-look-ahead)
 
 farfence_unit_test(client_test
   SOURCES evictor/block_tests_test.cpp evictor/core_offers_test.cpp

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/evictor/host_link.h"
+#include "client/looked_at.h"
 #include "client/memory/memory_calls.h"
 
 namespace farfence::client {
@@ -24,6 +25,7 @@ struct alignas(kPageBytes) ProcessState {
   bool has_arena = false;  // With the library alone.
   // Under `farfence run`, what farfence_attach does with the program's options.
   MaybeFailure (*attach_in_run)(const Invitation&) = nullptr;
+  LookTable* looks = nullptr;  // Under `farfence run --look-ahead`.
 };
 
 // Every copy of the library exports it, and the dynamic linker gives them all the first, which in a run is

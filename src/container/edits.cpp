@@ -148,6 +148,9 @@ Result<> add_paging(Json& config, const std::string& id, const Machine& machine)
   const auto command = arguments.begin() + static_cast<std::ptrdiff_t>(start_of_command(arguments));
   const auto spec = cli::spec_from(*settings, *command);
   FARFENCE_TRY(spec);
+  if (spec->look_ahead != channel::LookAhead::absent)
+    return fail(
+        "a container cannot look ahead, since that takes the host's Zydis library and no seccomp profile");
   client::Invitation invitation;
   const std::filesystem::path socket = inside(kSocketsFolder) / machine.socket.filename();
   if (const auto failure = invitation.make(socket.c_str(), *spec)) return fail("{}", failure->reason.view());

@@ -43,6 +43,11 @@ TEST(Annotations, AreReadAsTheFlagsOfRunAre) {
   EXPECT_EQ(refusal_of({{"farfence/limit", "64"}}), "farfence/limit: '64' has no unit; write 64M or 64G");
 }
 
+TEST(Annotations, CannotAskForLookingAhead) {
+  EXPECT_TRUE(
+      refusal_of({{"farfence/look-ahead", "true"}}).starts_with("a container cannot look ahead, since"));
+}
+
 TEST(Annotations, CannotChooseWhatIsMounted) {
   for (const std::string key : {"farfence/socket", "farfence/dir", "farfence/host", "farfence/"})
     EXPECT_TRUE(refusal_of({{key, "1"}}).starts_with("there is no annotation " + key + ";"));

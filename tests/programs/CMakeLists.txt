@@ -122,6 +122,9 @@ add_executable(linked_fuse_server behaviour/fuse_server.cpp behaviour/support/li
 target_link_libraries(linked_fuse_server PRIVATE behaviour_support farfence)
 target_link_options(linked_fuse_server PRIVATE LINKER:--wrap=mmap)
 
+add_executable(misleading behaviour/misleading.cpp)
+target_link_libraries(misleading PRIVATE behaviour_support)
+
 add_executable(faking behaviour/faking.cpp)
 
 add_executable(without_libc behaviour/without_libc.cpp)

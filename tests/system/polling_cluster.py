@@ -18,7 +18,8 @@ class PollingCluster(Cluster):
     def up(self, **options):
         stat = self.dir / "stat"
         stat.touch()
-        self._clock.start()
+        if not self._clock.is_alive():
+            self._clock.start()
         execute(["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /proc/stat && exec "$@"', stat,
                  FARFENCE, "up", "--dir", self.dir, *flags(**options)])
 

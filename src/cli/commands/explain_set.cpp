@@ -4,6 +4,7 @@
 #include "base/names.h"
 #include "base/units.h"
 #include "cli/commands/commands.h"
+#include "cli/commands/explain_looks.h"
 #include "cli/commands/explain_sizes.h"
 #include "cli/commands/explain_waits.h"
 #include "cli/fleet/fleet.h"
@@ -92,6 +93,7 @@ Result<int> explain(const Invocation& call) {
   print_sizes(with_long_waits(*run));
   print_moves(run->value("moves", Json::array()));
   print_waits(*run);
+  print_looks(*run);
   print_advice(*run, *slowdown);
   return 0;
 }
@@ -105,10 +107,11 @@ Result<int> set(const Invocation& call) {
   if (settings.has("headroom")) request["headroom_bytes"] = settings.get<uint64_t>("headroom");
   if (settings.has("class")) request["class"] = settings.get("class");
   if (settings.has("paging-rate")) request["paging_bits_per_second"] = settings.get<uint64_t>("paging-rate");
+  if (settings.has("look-ahead")) request["look_ahead"] = settings.get("look-ahead") == "on";
   if (request.size() == 1)
-    return stop(
-        kExitUsage,
-        "nothing to set: give --reserve, --reserve-room, --limit, --headroom, --paging-rate or --class");
+    return stop(kExitUsage,
+                "nothing to set: give --reserve, --reserve-room, --limit, --headroom, --paging-rate, "
+                "--look-ahead or --class");
   // The host goes on for as long as frames keep coming, so to give up would be to report a false failure.
   const auto reply = ask_about_run(settings, request, Duration::max());
   FARFENCE_TRY(reply);
@@ -125,7 +128,9 @@ Command explain_command() {
 
 Command set_command() {
   return {"set", "Change a run's reservation, limit, paging rate or class while it runs",
-          operator_options() + Options{kRunOperand, kHostOption} + share_options(), set};
+          operator_options() + Options{kRunOperand, kHostOption} + share_options() +
+              Options{choice_of("look-ahead", "on|off", "For a run that was started with --look-ahead")},
+          set};
 }
 
 }  // namespace farfence::cli

@@ -40,6 +40,11 @@ Options run_options() {
       choice_of("heap", "far|local", "With local, only what the program gets from libfarfence is far", "far"),
       choice_of("attach", "late|at-once", "With late, a process is not paged while it is small", "late"),
       choice_of("wait", "spin|sleep", "How a thread waits for a page (default: the latency class spins)"),
+      // It makes queries that miss many times much quicker. It is off because its wrong guesses leak, as in
+      // Spectre, where a process sandboxes foreign code. Turn it on for other services whose threads wait for
+      // page after page: journal/look-ahead.md.
+      {"look-ahead", Type::flag,
+       "A waiting thread finds its next misses. Not for programs that run foreign code"},
   };
   return options + term_options();
 }
@@ -68,6 +73,12 @@ Result<channel::RunSpec> spec_from(const Settings& settings, const std::string& 
     spec.commit = settings.get("commit") == "touch" ? channel::Commit::touch : channel::Commit::map;
   if (settings.has("wait"))
     spec.wait = settings.get("wait") == "spin" ? channel::Wait::spin : channel::Wait::sleep;
+  if (settings.flag("look-ahead")) {
+    if (spec.wait == channel::Wait::sleep || settings.get("heap") == "local")
+      return fail("--look-ahead goes with neither --wait sleep nor --heap local");
+    spec.look_ahead = channel::LookAhead::on;
+    spec.wait = channel::Wait::spin;
+  }
   if (settings.get("heap") == "local") {
     spec.heap = channel::Heap::local;
     const auto is_given = [&](const Option& option) {

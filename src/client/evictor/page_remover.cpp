@@ -7,6 +7,7 @@
 #include "client/evictor/held_pages.h"
 #include "client/evictor/order_steps.h"
 #include "client/evictor/staying_pages.h"
+#include "client/looked_at.h"
 #include "client/os/kernel_files.h"
 
 namespace farfence::client {
@@ -182,7 +183,8 @@ size_t PageRemover::take_steps(channel::Channel& channel, Orders orders, uint32_
     for (const channel::Step& step : steps_of(*order)) {
       const Pages pages = remaining.first(step.pages.count);
       remaining = remaining.subspan(pages.size());
-      const bool is_spared = must_spare(channel, step.pages);
+      const bool is_spared = must_spare(channel, step.pages) ||
+                             !looks_soon_leave(address_of(step.pages.first), bytes_of(pages.size()));
       if (step.action == Action::drop && !is_spared) {
         drops.ranges[drops.count] = {reinterpret_cast<void*>(address_of(step.pages.first)),
                                      bytes_of(pages.size())};
@@ -204,6 +206,7 @@ size_t PageRemover::take_steps(channel::Channel& channel, Orders orders, uint32_
 void PageRemover::spare(PageRange pages) { spared_pages = pages; }
 
 void PageRemover::discard(channel::Channel& channel, PageRange pages) {
+  await_looks_at(address_of(pages.first), bytes_of(pages.count));
   as_ordered(channel.removals, removing_, pages, [&] {
     for (Page page = pages.first; (page = channel.foreign.find(false, page, pages.end())) != pages.end();) {
       const Page end = channel.foreign.find(true, page + 1, pages.end());

@@ -31,10 +31,20 @@ namespace {
 
 namespace fs = std::filesystem;
 
-Result<std::string> find_preload_library() {
+// There are two, and no process may have both. So a run inside another has the outer one's.
+Result<std::string> find_preload_library(const channel::RunSpec& spec) {
   std::error_code error;
-  const fs::path library =
-      fs::read_symlink("/proc/self/exe", error).parent_path().parent_path() / "lib/libfarfence-preload.so";
+  const fs::path folder = fs::read_symlink("/proc/self/exe", error).parent_path().parent_path() / "lib";
+  const fs::path plain = folder / "libfarfence-preload.so";
+  const fs::path looking = folder / "look-ahead" / plain.filename();
+  const char* const inherited = std::getenv("LD_PRELOAD");
+  const auto is_inherited = [&](const fs::path& one) {
+    return inherited != nullptr && lists_library(inherited, one.string());
+  };
+  const bool looks_ahead = spec.look_ahead != channel::LookAhead::absent;
+  if (looks_ahead && is_inherited(plain))
+    return fail("a run inside another can look ahead only if that one does");
+  const fs::path& library = looks_ahead || is_inherited(looking) ? looking : plain;
   if (access(library.c_str(), R_OK) != 0) return fail_errno("cannot read {}", library.string());
   if (library.string().find_first_of(": ") != std::string::npos) {
     return fail("cannot preload {}: install farfence in a path without spaces or colons", library.string());
@@ -146,7 +156,7 @@ LaunchFailure launch_as(Place place, Invitation& invitation, const std::vector<s
   const Prospect prospect = examine_program(program->c_str());
   if (place == Place::first && prospect.kind != Prospect::Kind::paged)
     return {prospect.reason.c_str(), LaunchFailure::kNotExecutable};
-  const Result<std::string> library = find_preload_library();
+  const Result<std::string> library = find_preload_library(invitation.hello.spec);
   if (!library) return {library.error()};
 
   channel::RunSpec& spec = invitation.hello.spec;

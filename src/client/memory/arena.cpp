@@ -551,6 +551,7 @@ void Arena::mark_protection(PageRange pages) {
 
 void Arena::mark_writable(PageRange pages, bool writable) {
   host_.evictor.channel().writable.set(pages, writable);
+  if (!writable) await_looks_at(address_of(pages.first), bytes_of(pages.count));
 }
 
 }  // namespace farfence::client

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/evictor/evictor.h"
+#include "client/looked_at.h"
 
 namespace farfence::client {
 
@@ -9,7 +10,9 @@ namespace farfence::client {
 class Hold {
  public:
   Hold(Evictor& evictor, channel::Holds::Slots& slots, PageRange pages)
-      : evictor_(evictor), slot_(slot_for(slots, pages)) {
+      : evictor_(evictor),
+        stops_reads_(&slots == &evictor.channel().holds.all_access),
+        slot_(slot_for(slots, pages)) {
     cover(pages);
   }
   Hold(const Hold&) = delete;
@@ -27,7 +30,10 @@ class Hold {
   }
 
   // In place of the pages that it held so far.
-  void cover(PageRange pages) { slot_ = pages.count != 0 ? pages : PageRange{kArenaPages, 0}; }
+  void cover(PageRange pages) {
+    slot_ = pages.count != 0 ? pages : PageRange{kArenaPages, 0};
+    if (stops_reads_) await_looks_at(evictor_.arena_address() + bytes_of(pages.first), bytes_of(pages.count));
+  }
 
  private:
   // Pages that the caller holds already take no further slot. So no call needs more than two of a kind, and
@@ -43,6 +49,7 @@ class Hold {
   }
 
   Evictor& evictor_;
+  bool stops_reads_;
   std::atomic<PageRange> unshared_;
   std::atomic<PageRange>& slot_;
 };

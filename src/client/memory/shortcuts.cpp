@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "client/looked_at.h"
 #include "client/os/move_pages.h"
 
 namespace farfence::client {
@@ -55,8 +56,9 @@ uint32_t drop(channel::Channel& channel, uintptr_t arena_address, PageRange page
   };
   if (pages.count > channel::kDropPages || is_on_far_stack(arena_address) || !is_so(takes_turn)) return 0;
   const uint32_t listed = drops.listed;
-  const bool allowed =
-      listed - drops.forgotten != channel::kDropSlots && is_so([&] { return channel.orders_settled(); });
+  const bool allowed = listed - drops.forgotten != channel::kDropSlots &&
+                       is_so([&] { return channel.orders_settled(); }) &&
+                       looks_soon_leave(arena_address + bytes_of(pages.first), bytes_of(pages.count));
   const uint32_t count =
       allowed ? take(channel.resident.find(false, pages.first, pages.end()) - pages.first) : 0;
   if (count != 0) {

@@ -8,9 +8,9 @@
 
 namespace farfence::client {
 
-inline constexpr auto kDispensableCalls =
-    std::to_array<int>({SYS_statx, SYS_poll, SYS_rt_sigpending, SYS_write, SYS_fcntl, SYS_rt_sigreturn,
-                        SYS_sigaltstack, SYS_get_robust_list, SYS_set_robust_list, SYS_arch_prctl});
+inline constexpr auto kDispensableCalls = std::to_array<int>(
+    {SYS_statx, SYS_poll, SYS_rt_sigpending, SYS_write, SYS_fcntl, SYS_rt_sigreturn, SYS_sigaltstack,
+     SYS_get_robust_list, SYS_set_robust_list, SYS_arch_prctl, SYS_move_pages, SYS_process_vm_readv});
 
 // By number. A filter on any thread counts for all.
 inline constinit std::array<std::atomic<bool>, std::ranges::max(kDispensableCalls) + 1> fatal_calls{};

@@ -67,6 +67,7 @@ std::optional<long> install_programs_filter(Attachment& attachment, SystemCall c
     }
   }
   handle_system_call(attachment, call);  // It only prepares.
+  await_present_looks();
   const long result = raw_system_call(call.number, call.arguments);
   if (result >= 0) has_installed_one = true;
   if (result >= 0 && forbids_mbind) thread_without_mbind = thread;

@@ -20,8 +20,9 @@ struct Fault {
   bool write = false;
   bool protection = false;  // The page was mapped, and write-protected.
   bool hinted = false;      // No thread sleeps on it.
-  bool nudged = false;  // A thread spins for it. Only `page` and `write` are known, and `write` is a guess.
-  int thread = 0;       // That sleeps on it, as its own process knows it.
+  bool guessed = false;  // A hint from a look that had guessed its way. The thread may never need the page.
+  bool nudged = false;   // A thread spins for it. Only `page` and `write` are known, and `write` is a guess.
+  int thread = 0;        // That sleeps on it, as its own process knows it.
   uint64_t instruction = 0;  // The address of the one that faulted. Only a nudge tells it.
   Instant read_at = kNever;  // When a worker learnt of it.
   Duration unread{};         // How long before that it happened, as far as is known.

@@ -53,6 +53,7 @@ struct RunTerms {
   // Speeds up scans that a link holds back. It is off because it costs the host's cores, and lengths tell
   // something of the contents. Turn it on for batch runs where that does no harm: journal/compression.md.
   std::atomic<bool> compress = false;
+  std::atomic<bool> looks_ahead = false;
   std::atomic<channel::Commit> commit{};  // Unstated if only the library allocates.
   std::atomic<uint64_t> process_limit_extents = kArenaExtents;
   std::atomic<uint64_t> run_limit_extents = UINT64_MAX;

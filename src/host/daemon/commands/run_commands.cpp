@@ -28,6 +28,26 @@ Json not_one_run(const RunList& runs, const std::string& name) {
   return admin::error(fmt::format("{} runs are named '{}'; give each its own --name", runs.size(), name));
 }
 
+void for_each_looks(const HostParts& host, const Run& run, auto visit) {
+  for (const auto& process : host.processes.census().living) {
+    if (process->origin().run.get() == &run) visit(process->origin().link.channel().looks);
+  }
+}
+
+Json describe_looks(const HostParts& host, const Run& run) {
+  if (host.runs.spec_of(run).look_ahead == channel::LookAhead::absent) return {};
+  const auto sum = [&](std::atomic<uint64_t> channel::Looks::* count) {
+    uint64_t total = 0;
+    for_each_looks(host, run, [&](const channel::Looks& looks) { total += looks.*count; });
+    return total;
+  };
+  return {{"on", run.terms.looks_ahead.load()},
+          {"made", sum(&channel::Looks::made)},
+          {"skipped", sum(&channel::Looks::skipped)},
+          {"pages_found", sum(&channel::Looks::pages_found)},
+          {"pages_guessed", sum(&channel::Looks::pages_guessed)}};
+}
+
 Json explain(const HostParts& host, const Run& run) {
   Json answer = run.cache->explain();
   const uint64_t headroom = host.runs.spec_of(run).headroom_bytes;
@@ -44,6 +64,7 @@ Json explain(const HostParts& host, const Run& run) {
   answer["unpaged"] = describe_unpaged(host.runs, run);
   answer["waits"] = host.stalls.explain(run);
   answer["paging_bits_per_second"] = host.runs.spec_of(run).paging_bits_per_second;
+  answer["looks"] = describe_looks(host, run);
   answer["compress"] = run.terms.compress.load();
   return answer;
 }
@@ -72,6 +93,7 @@ Json set_run(const HostParts& host, const Json& request) {
   if (request.contains("headroom_bytes")) change.headroom_bytes = request["headroom_bytes"].get<uint64_t>();
   if (request.contains("paging_bits_per_second"))
     change.paging_bits_per_second = request["paging_bits_per_second"].get<uint64_t>();
+  if (request.contains("look_ahead")) change.looks_ahead = request["look_ahead"].get<bool>();
   if (request.contains("class")) {
     const Json& wanted = request["class"];
     if (wanted != "latency" && wanted != "batch") return admin::error("the class is latency or batch");
@@ -79,6 +101,7 @@ Json set_run(const HostParts& host, const Json& request) {
   }
   if (const Result<> changed = host.admission.change(run, change); !changed)
     return admin::error(changed.error());
+  for_each_looks(host, run, [&](channel::Looks& looks) { looks.wanted = run.terms.looks_ahead.load(); });
   return explain(host, run);
 }
 

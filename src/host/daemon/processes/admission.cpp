@@ -189,6 +189,11 @@ Result<> Admission::amend(Run& run, const Change& change) {
   spec.headroom_bytes = change.headroom_bytes.value_or(spec.headroom_bytes);
   spec.paging_bits_per_second = change.paging_bits_per_second.value_or(spec.paging_bits_per_second);
   spec.run_class = change.run_class.value_or(spec.run_class);
+  if (change.looks_ahead && spec.look_ahead != channel::LookAhead::absent) {
+    spec.look_ahead = *change.looks_ahead ? channel::LookAhead::on : channel::LookAhead::off;
+  } else if (change.looks_ahead == true) {
+    return fail("'{}' has not loaded the code for that; start it with --look-ahead", spec.name.view());
+  }
 
   FARFENCE_TRY(check_paging_rate(spec));
   FARFENCE_TRY(reserve_room(run, spec).map_error(&Refused::reason));

@@ -45,6 +45,7 @@ class Admission {
     std::optional<uint64_t> headroom_bytes;
     std::optional<uint64_t> paging_bits_per_second;
     std::optional<channel::Class> run_class;
+    std::optional<bool> looks_ahead;
   };
   // On failure the run stays as it was.
   Result<> change(Run& run, const Change& change);

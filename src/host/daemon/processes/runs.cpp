@@ -133,6 +133,7 @@ void Runs::apply(Run& run, const channel::RunSpec& spec) const {
     run.record.spec.commit = limits_.usual_commit;
   run.terms.latency_class = with_class(spec, run.record.is_named_service).is_latency_class();
   run.terms.compress = spec.compress != 0;
+  run.terms.looks_ahead = spec.look_ahead == channel::LookAhead::on;
   run.terms.commit = run.record.spec.commit;
   run.terms.fetch_cap.set_rate(spec.paging_bits_per_second);
   run.terms.write_cap.set_rate(spec.paging_bits_per_second);

@@ -245,6 +245,7 @@ uint64_t ServedProcess::hint_mark() const {
 }
 
 void ServedProcess::set_watched(bool watched) {
+  origin_.link.channel().looks.wanted = origin_.run->terms.looks_ahead.load();
   origin_.link.channel().hints.polling = watched ? 1 : 0;
   nudges_.set_watched(watched);
 }

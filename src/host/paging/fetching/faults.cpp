@@ -64,7 +64,7 @@ Instant Faults::serve(FaultList& faults, Errands& errands, Instant now) {
   plain_.any_starved.set(finder_.end_pass(context_.table.held() != admitted, now));
   plain_.any_waiting.set(!waiting_.empty());
   for (const Fault& fault : faults) {
-    if (fault.hinted) served(fault);
+    if (fault.hinted && !fault.guessed) served(fault);
   }
   stale_faults_.wake_threads(context_.space);
   long_waits_.wake_threads(context_.space);

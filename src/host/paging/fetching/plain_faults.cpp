@@ -8,10 +8,21 @@ namespace farfence::host {
 
 void PlainFaults::serve(FaultList& faults, Errands& errands, Instant now) {
   const auto served = [&](const Fault& report) {
+    if (report.guessed) return serve_guess(report, errands, now), true;
     const std::optional<Fault> fault = make_sense_of(report);
     return !fault || (try_plain(*fault, errands, now) && count_kept(*fault, {}, now));
   };
   faults.erase(std::ranges::remove_if(faults, served).begin(), faults.end());
+}
+
+// A guess is served only if a frame and the link are free for it now. The policy hears only of its page's
+// arrival, so it counts as no miss in the curves, and starts no read-ahead.
+void PlainFaults::serve_guess(const Fault& guess, Errands& errands, Instant now) {
+  const std::optional<Fault> fault = make_sense_of(guess);
+  if (fault && context_.table.version(guess.page) != 0 &&
+      context_.table.state(guess.page) != PageState::loading && !context_.giving_way() &&
+      context_.run.fetch_cap.paid_at() <= now)
+    try_plain(*fault, errands, now);
 }
 
 // A fault is kept for want of a free frame, or while eviction has its page or the lock.
@@ -38,7 +49,8 @@ bool PlainFaults::try_plain(const Fault& fault, Errands& errands, Instant now) {
   const bool is_fresh = context_.table.version(page) == 0;
   if (is_fresh ? context_.short_of_replicas || wants_zero_page(context_, fault) : bool{context_.scanning})
     return false;
-  return loader_.demand(fault, {.most_held = context_.most_held_by_plain_faults()}, errands, now);
+  return loader_.demand(fault, {.most_held = context_.most_held_by_plain_faults(), .studied = fault.guessed},
+                        errands, now);
 }
 
 // One message's worth, which leaves the rest to other workers.
@@ -55,8 +67,12 @@ void PlainFaults::take_hints(FaultList& faults) {
     auto& slot = hints.slots[number % channel::kHintSlots];
     for (; patience != 0 && slot.load(std::memory_order_relaxed) == 0; --patience) __builtin_ia32_pause();
     const uint32_t hint = slot.exchange(0, std::memory_order_acquire);
-    if (const Page page = (hint & ~channel::kHintForWrite) - 1; page < kArenaPages)
-      faults.push_back({.page = page, .write = (hint & channel::kHintForWrite) != 0, .hinted = true});
+    const Page page = (hint & ~(channel::kHintForWrite | channel::kHintGuessed)) - 1;
+    if (page >= kArenaPages) continue;
+    faults.push_back({.page = page,
+                      .write = (hint & channel::kHintForWrite) != 0,
+                      .hinted = true,
+                      .guessed = (hint & channel::kHintGuessed) != 0});
   }
 }
 

@@ -32,6 +32,7 @@ class PlainFaults {
   Handover<Fault> put_off;  // By workers that found the lock taken.
 
  private:
+  void serve_guess(const Fault& guess, Errands& errands, Instant now);
   bool try_plain(const Fault& fault, Errands& errands, Instant now);
 
   PlainContext& context_;

@@ -1,0 +1,18 @@
+set(interpreter code.cpp integer_instructions.cpp machine.cpp memory.cpp strings.cpp translation.cpp vector_instructions.cpp
+  writer.cpp)
+add_library(farfence_interpreter OBJECT ${interpreter})
+farfence_loaded_code(farfence_interpreter)
+# A value's two words are stored one by one, and a load of both at once would wait for that.
+target_compile_options(farfence_interpreter PRIVATE -fno-tree-slp-vectorize)
+
+# The preload library again, for `farfence run --look-ahead`. So no other program loads any of this, or Zydis.
+add_library(farfence_looks OBJECT busy_memory.cpp local_copies.cpp looker.cpp programs_pages.cpp start.cpp)
+farfence_loaded_code(farfence_looks)
+farfence_preload_library(farfence-look-ahead $<TARGET_OBJECTS:farfence_interpreter> $<TARGET_OBJECTS:farfence_looks>)
+target_link_libraries(farfence-look-ahead PRIVATE Zydis)
+set_target_properties(farfence-look-ahead PROPERTIES OUTPUT_NAME farfence-preload
+  LIBRARY_OUTPUT_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/look-ahead)
+
+farfence_unit_test(look_ahead_test SOURCES machine_test.cpp processor_test.cpp LIBRARIES farfence_interpreter Zydis)
+# With the sanitizers, which the library's own objects lack.
+farfence_fuzz_test(machine_fuzz SOURCES machine_fuzz.cpp ${interpreter} LIBRARIES Zydis)

@@ -1,0 +1,122 @@
+#include "client/look_ahead/programs_pages.h"
+
+#include "client/evictor/order_steps.h"
+
+namespace farfence::client::look {
+namespace {
+
+static_assert(Pages::kMost <= LookedAt::kMostPages);
+
+constinit const std::array<std::byte, kPageBytes> kPageOfZeros{};
+
+Page page_in(uint32_t hint) { return (hint % channel::kHintGuessed) - 1; }
+
+// The steps of an order that is settled meanwhile may be torn. The next one waits for this look.
+bool is_under_order(const channel::Channel& channel, Page page) {
+  return std::ranges::any_of(channel.orders, [&](const channel::Order& order) {
+    return order.settled != order.issued &&
+           std::ranges::any_of(steps_of(order),
+                               [&](const channel::Step& step) { return step.pages.contains(page); });
+  });
+}
+
+bool is_dropped(const channel::Drops& drops, Page page) {
+  if (drops.turn == channel::Drops::Turn::process) return true;
+  const uint32_t listed = drops.listed;
+  const uint32_t count = listed - drops.forgotten;
+  if (count > 64) return true;  // Too many to go through.
+  for (uint32_t number = listed - count; number != listed; ++number) {
+    if (drops.ranges[number % channel::kDropSlots].contains(page)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+void ProgramsPages::begin_look(const Attachment& attachment, const BusyMemory& busy) {
+  arena_ = &attachment.arena;
+  channel_ = &attachment.host.evictor.channel();
+  hint_count_ = 0;
+  busy_ = busy;
+  copies_.begin_look();
+}
+
+void ProgramsPages::let_go() { listed_.count.store(0, std::memory_order_release); }
+
+// The page stays listed only if it has contents.
+const std::byte* ProgramsPages::while_listed(uintptr_t address, auto find_contents) {
+  const uint32_t place = listed_.count.load(std::memory_order_relaxed);
+  listed_.pages[place].store(address, std::memory_order_relaxed);
+  listed_.count = place + 1;
+  const std::byte* const contents = find_contents();
+  if (contents == nullptr) listed_.count.store(place, std::memory_order_release);
+  return contents;
+}
+
+const std::byte* ProgramsPages::find(uintptr_t address) {
+  const uint64_t page = arena_->page_of(address);
+  if (page >= kArenaPages || channel_->foreign.test(page)) return find_local(address);
+  if (!channel_->resident.test(page)) {
+    if (!channel_->used.test(page)) return arena_->is_far_and_writable(page) ? kPageOfZeros.data() : nullptr;
+    hint(page, /*for_write=*/false);
+    return nullptr;
+  }
+  return while_listed(address, [&] { return find_resident(page); });
+}
+
+// A copy shows that the page was lately in the page table, and no device's.
+const std::byte* ProgramsPages::find_local(uintptr_t address) {
+  const auto direct = [&] {
+    return BusyMemory::stays_readable(address) ? reinterpret_cast<const std::byte*>(address) : nullptr;
+  };
+  if (busy_.has(address) && copies_.find(address) != nullptr) {
+    if (const std::byte* const contents = while_listed(address, direct)) return contents;
+  }
+  return copies_.find(address,
+                      busy_.is_top_of_stack(address) ? LocalCopies::Age::fresh : LocalCopies::Age::any);
+}
+
+// Pages that were filled ahead of a heap are marked as writable, but may still be closed.
+const std::byte* ProgramsPages::find_resident(Page page) {
+  if (!is_staying(page)) return nullptr;
+  const uintptr_t address = arena_->address_of(page);
+  return arena_->is_far_and_writable(page) && !arena_->is_filled_ahead({page, 1})
+             ? reinterpret_cast<const std::byte*>(address)
+             : copies_.find(address);
+}
+
+// See looked_at.h. Whatever has ended by the time that it is checked has cleared one of the page's bits, so
+// those come last.
+bool ProgramsPages::is_staying(Page page) const {
+  return !channel_->holds.stop(page, /*write=*/false) && !is_dropped(channel_->drops, page) &&
+         !is_under_order(*channel_, page) && channel_->resident.test(page);
+}
+
+void ProgramsPages::note_write(uintptr_t address) {
+  const uint64_t page = arena_->page_of(address);
+  if (page < kArenaPages && arena_->is_far_and_writable(page) && !channel_->unprotected.test(page))
+    hint(page, /*for_write=*/true);
+}
+
+void ProgramsPages::hint(Page page, bool for_write) {
+  const auto covers = [&](uint32_t earlier) {
+    return page_in(earlier) == page && (!for_write || (earlier & channel::kHintForWrite) != 0);
+  };
+  if (has_hinted_enough() || std::ranges::any_of(hints(), covers)) return;
+  const uint32_t word = (page + 1) | (for_write ? channel::kHintForWrite : 0) |
+                        (machine_.has_guessed ? channel::kHintGuessed : 0);
+  hints_[hint_count_++] = word;
+  ++machine_.finds;
+  channel::Hints& ring = channel_->hints;
+  ring.slots[ring.claimed++ % channel::kHintSlots].store(word, std::memory_order_release);
+}
+
+size_t ProgramsPages::count_come(uint32_t marks) const {
+  return std::ranges::count_if(hints(), [&](uint32_t hint) {
+    return (hint & marks) == marks &&
+           ((hint & channel::kHintForWrite) != 0 ? channel_->unprotected : channel_->resident)
+               .test(page_in(hint));
+  });
+}
+
+}  // namespace farfence::client::look

@@ -1,0 +1,112 @@
+"""`farfence run --look-ahead` finds pages, and harms no program."""
+
+import json
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+from local_cluster import BUILD, execute, wait_until
+from machines import LINUX_6_12
+from polling_cluster import PollingCluster
+from test_cases import QUOTA, assert_passed, list_cases, run_cases
+
+MISLEADING = BUILD / "tests/programs/misleading"
+# With LOOKS_CASES="*" it runs them all.
+CASES = os.environ.get("LOOKS_CASES", "Nudged.*:Race.*:OwnSigsysHandler.*:Sandbox.*:Threads.*/moving")
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with PollingCluster(cache="64M", donor_size="2G") as polling:
+        yield polling
+
+
+def start(cluster, kind, name, **options):
+    program = cluster.start([MISLEADING, kind], name=name, reserve=QUOTA, limit=QUOTA, **options)
+    assert program.stdout.readline() == "misleading\n"
+    return program
+
+
+def explained(cluster, program, name):
+    assert program.poll() is None
+    return json.loads(cluster.cli("explain", name, "--json").stdout)
+
+
+def await_more(cluster, program, name, count, amount):
+    before = explained(cluster, program, name)["looks"][count]
+    wait_until(lambda: explained(cluster, program, name)["looks"][count] > before + amount)
+
+
+def await_misses(cluster, name):
+    before = cluster.partitions(name)[0]["misses"]
+    wait_until(lambda: cluster.partitions(name)[0]["misses"] > before + 3000)
+
+
+def finish(program):
+    program.stdin.close()
+    assert program.wait(30) == 0
+
+
+@pytest.mark.parametrize("kind", ["another_userfaultfd", "untouched_file", "truncated_file", "end_of_heap",
+                                  "local_protected", "far_protected", "far_replaced", "far_unmapped", "far_moved",
+                                  "forking"])
+def test_a_wrong_path_harms_nothing(cluster, kind):
+    program = start(cluster, kind, kind, look_ahead=True)
+    await_more(cluster, program, kind, "pages_guessed", 20_000)
+    finish(program)
+
+
+def test_looks_end_before_a_filter_forbids_their_calls(cluster):
+    program = start(cluster, "filtered", "filtered", look_ahead=True)
+    await_more(cluster, program, "filtered", "made", 1000)
+    program.send_signal(signal.SIGUSR1)
+    assert program.stdout.readline() == "filtered\n"
+    await_misses(cluster, "filtered")
+    finish(program)
+
+
+def test_an_inherited_filter_rules_them_out(cluster):
+    result = execute([*LINUX_6_12, *cluster.prefix(look_ahead=True), "true"])
+    assert "does not look ahead, since it has inherited a seccomp filter" in result.stderr
+
+
+def test_set_turns_them_off_and_on_and_a_new_daemon_remembers(cluster):
+    program = start(cluster, "none", "switched", look_ahead=True)
+    await_more(cluster, program, "switched", "made", 100)
+    assert "Looking ahead is on" in cluster.cli("explain", "switched").stdout
+
+    cluster.cli("set", "switched", "--look-ahead", "off")
+    cluster.restart("host0")
+    await_misses(cluster, "switched")
+    before = explained(cluster, program, "switched")["looks"]
+    await_misses(cluster, "switched")
+    assert explained(cluster, program, "switched")["looks"] == before and not before["on"]
+
+    cluster.cli("set", "switched", "--look-ahead", "on")
+    await_more(cluster, program, "switched", "made", 100)
+    finish(program)
+
+
+def test_a_run_without_the_option_loads_none_of_it_and_is_advised(cluster):
+    program = start(cluster, "none", "plain")
+    mappings = Path(f"/proc/{program.pid}/maps").read_text()
+    assert "libfarfence-preload" in mappings and "look-ahead" not in mappings and "Zydis" not in mappings
+    refused = cluster.cli("set", "plain", "--look-ahead", "on", check=False)
+    assert refused.returncode == 1 and "start it with --look-ahead" in refused.stderr
+    wait_until(lambda: "--look-ahead" in cluster.cli("explain", "plain").stdout)
+    finish(program)
+
+
+def test_a_run_inside_another_has_one_library(cluster):
+    count = ["sh", "-c", "grep -o '/.*libfarfence-preload.so' /proc/self/maps | sort -u"]
+    inside = cluster.run([*cluster.prefix(), *count], look_ahead=True)
+    assert inside.stdout == f"{BUILD.resolve()}/lib/look-ahead/libfarfence-preload.so\n"
+    refused = cluster.run([*cluster.prefix(look_ahead=True), "true"], check=False)
+    assert refused.returncode == 125 and "only if that one does" in refused.stderr
+
+
+@pytest.mark.parametrize("case", list_cases(CASES))
+def test_case(case, cluster, tmp_path):
+    assert_passed(run_cases(case, tmp_path, cluster.prefix(limit=QUOTA, look_ahead=True), QUOTA_BYTES=str(QUOTA)))
