@@ -14,6 +14,7 @@ import pytest
 
 import store
 from local_cluster import MiB, wait_until
+from lost_cores import losing_cores
 from record import PATIENCE, Sampler
 from soak import SECONDS, disturb
 from donors.test_ailing import firewalled, rules, set_mtu, slowed
@@ -113,7 +114,7 @@ def test_soak_services(make_rig, seed):
     dice = random.Random(seed)
     rounds = [overlap_faults, lose_two_donors_in_an_absence, overlap_faults, lose_a_donor_as_the_daemon_returns]
     end_at = time.monotonic() + SECONDS
-    with counting_spinners(rig) as counts:
+    with counting_spinners(rig) as counts, losing_cores(rig, seed):
         while time.monotonic() < end_at:
             rig.await_health()
             rounds.append(rounds.pop(0))

@@ -1,23 +1,20 @@
 """The host daemon keeps to its own memory, lets a hang show, and finds a place in a fleet with a long history."""
 
-import contextlib
-import ctypes
 import os
 import random
 import signal
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import store
 from actors import Actor
 from fleets import holds_within, loads
-from local_cluster import of_each_thread, wait_until
+from local_cluster import wait_until
+from lost_cores import stopped, threads_named
 from record import CLIENTS, PATIENCE
 from runs import restart_host
 from service_manager import ServiceManager
 
-PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
 OWNER_BYTES = 256
 PLACES_OF_OWNERS = range(store.OWNERS, store.COPY_RECORDS, OWNER_BYTES)
 
@@ -39,21 +36,6 @@ def test_it_reads_only_its_own_memory_after_a_pause_in_which_a_new_donor_took_it
     assert all(job.answer() == 0 for job in jobs)
 
 
-@contextlib.contextmanager
-def stopped(pid, threads):
-    """They go on when the thread that traces them ends."""
-    ptrace = ctypes.CDLL(None).ptrace
-
-    def stop(thread):
-        return all(ptrace(request, thread, None, None) == 0 for request in (PTRACE_SEIZE, PTRACE_INTERRUPT))
-
-    workers = [int(thread.name) for thread, name in of_each_thread(pid, "comm").items()
-               if name.startswith(threads)]
-    with ThreadPoolExecutor(1) as tracer:
-        assert sum(tracer.map(stop, workers))
-        yield
-
-
 @pytest.mark.parametrize("node, threads", [
     ("host0", "urgent"), ("host0", "bulk"), ("host0", "standby"),
     ("donor0", "donor-control"), ("donor0", "donor-urgent"), ("donor0", "donor-bulk")])
@@ -69,7 +51,8 @@ def test_a_daemon_reports_to_the_watchdog_only_while_no_thread_hangs(make_rig, n
         rig.await_health()
         job = Actor(rig, "job", "fill 32", "read", limit="4M")
         wait_until(lambda: manager.watchdog_reports > 3, PATIENCE, what="an idle daemon to go on reporting")
-        with stopped(rig.pid(node), threads):
+        with stopped(threads_named(rig.pid(node), threads)) as count:
+            assert count
             before_the_hang = manager.watchdog_reports
             job.tell("read")
             while reports_within(3):  # It reports once a second at most, so a busy machine cannot raise the count.
