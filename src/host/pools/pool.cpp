@@ -150,9 +150,18 @@ bool Pool::take_turn(Worker& worker, const Signals& found, Instant now) {
     member->visited_at_ = now;
   }
   worker.lane_.outgoing.set_asker(member->number_);
+  worker.pages_asked_ = 0;
   member->take_turn(worker.lane_, signalled, now);
+  if (worker.polling_) note_batch(worker.pages_asked_, now);
   end_visit(worker, *member, now);
   return true;
+}
+
+// A batch's replies come all together, however light the load is.
+void Pool::note_batch(size_t pages, Instant now) {
+  constexpr size_t kPagesForEachWorker = 12;
+  const size_t helpers = std::min(pages / kPagesForEachWorker, batches_need_until_.size());
+  for (std::atomic<Instant>& until : std::span(batches_need_until_).first(helpers)) until = now + kInUseFor;
 }
 
 // The worker says where it goes before it trusts what it knows. So `close` sees it, or it sees the closing.
@@ -303,7 +312,9 @@ void Pool::follow_load(Instant now, Rings& rings) {
   if (load_.visits_per_second() >= kFewestVisitsInUse) in_use_until_ = now + kInUseFor;
   const auto [most, margin] = staffing_at(now);
   saturated_ = saturated_.load() + (so_far.busy - std::exchange(busy_counted_, so_far.busy)) / most;
-  roster_.want(std::clamp(load_.threads_needed(margin), 1U, most), now, rings);
+  const auto for_batches = 1 + static_cast<unsigned>(std::ranges::count_if(
+                                   batches_need_until_, [&](Instant until) { return now < until; }));
+  roster_.want(std::min(std::max(load_.threads_needed(margin), for_batches), most), now, rings);
   if (roster_.short_handed()) system_.on_short_handed();
   stop_watching([&](const PoolMember& member) {
     return !member.takes_hints() || now - member.visited_at_.load() > kWatchIdleFor;

@@ -103,6 +103,7 @@ class Pool {
   bool take_turn(Worker& worker, const Signals& found, Instant now);
   PoolMember* enter_at_once(Worker& worker, uint32_t number);
   PoolMember* enter_next(Worker& worker, const Signals& found, Stripes& signalled, Instant now);
+  void note_batch(size_t pages, Instant now);
   void end_visit(Worker& worker, PoolMember& member, Instant began);
   void follow_load_unless_locked(Instant now);
   [[nodiscard]] Load::Totals totals() const;
@@ -133,6 +134,8 @@ class Pool {
   alignas(64) std::atomic<Instant> next_due_ = kNever;
   alignas(64) std::atomic<Instant> window_ends_{};
   std::atomic<Instant> in_use_until_{};
+  // For each number of workers beyond the first, until when batches call for it.
+  std::array<std::atomic<Instant>, 2> batches_need_until_{};
   std::atomic<uint64_t> closings_ = 0;
   std::atomic<bool> worth_polling_ = false;
   std::atomic<bool> marks_work_ = false;

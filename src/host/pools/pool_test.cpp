@@ -40,7 +40,9 @@ struct FakeWorker : Worker {
 struct FakeMember : PoolMember {
   FakeMember(const RunTerms& run, FakeSystem& clock) : PoolMember(run), system(clock) {}
 
-  void take_turn(Lane& /*lane*/, Stripes signalled, Instant /*now*/) override {
+  void take_turn(Lane& lane, Stripes signalled, Instant /*now*/) override {
+    if (pages_to_ask != 0) lane.outgoing.add({}, Traffic::urgent, {.count = pages_to_ask});
+    lane.outgoing.flush(lane.sender);
     ++turns;
     last_signalled = signalled;
     system.time += turn_takes;
@@ -56,6 +58,7 @@ struct FakeMember : PoolMember {
   std::function<void()> meanwhile;  // During the next turn.
   Duration turn_takes = 10us;
   Instant wants_turn_at = kNever;
+  uint16_t pages_to_ask = 0;
   uint64_t hints = 0;
   Stripes last_signalled = 0;
   int turns = 0;
@@ -309,6 +312,28 @@ TEST_F(PollingPool, AnotherWorkerSetsTheTimerOfOneThatLosesItsCore) {
   };
   ++service.hints;
   EXPECT_TRUE(pool.step(first));
+}
+
+TEST_F(OnePool, LargeBatchesKeepMoreWorkersOnDutyThanTheirLoadNeeds) {
+  Pool polled({.staffing = {.most = 4}, .memory = 5ms, .patience = 1s, .polls_from = 500}, system);
+  std::array<FakeWorker, 4> workers;
+  for (FakeWorker& worker : workers) polled.add(worker);
+  FakeMember service(service_run, system);
+  polled.add(service, 1);
+  const auto pollers_for_batches_of = [&](uint16_t pages) {
+    service.pages_to_ask = pages;
+    for (int batch = 0; batch < 200; ++batch) {
+      polled.wake(service);
+      while (polled.step(workers[0])) continue;
+      system.time += 1ms;
+      for (FakeWorker& worker : workers) polled.rest(worker, true);
+    }
+    return polled.polling();
+  };
+  EXPECT_EQ(pollers_for_batches_of(4), 1U);
+  EXPECT_EQ(pollers_for_batches_of(64), 3U);
+  EXPECT_EQ(pollers_for_batches_of(16), 2U);
+  EXPECT_EQ(pollers_for_batches_of(1), 1U);
 }
 
 TEST_F(OnePool, ScansBesideServicesGetMoreWorkersOnlyWhileMarksWork) {

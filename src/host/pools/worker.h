@@ -40,6 +40,7 @@ class Worker : private Sender {
     const std::lock_guard lock(socket_mutex_);
     transmit(to, traffic, head, payload);
     ++unanswered_;
+    pages_asked_ += wire::header_of(head).count;
     asked_at_ = seen_at_.load(std::memory_order_relaxed);
   }
 
@@ -48,6 +49,7 @@ class Worker : private Sender {
   Instant worked_at_{};
   Instant listened_at_{};
   Instant asked_at_{};
+  size_t pages_asked_ = 0;  // In this turn.
   size_t scan_from_ = 0;
   absl::flat_hash_map<uint32_t, PoolMember*> known_;  // Valid until the pool closes another member.
   uint64_t known_closings_ = 0;

@@ -10,6 +10,10 @@ class Reads {
  public:
   explicit Reads(const PlainContext& context) : context_(context) {}
 
+  // Of two copies that are as good, the one that keeps the messages few and alike in length. Their replies
+  // then come, and are mapped, side by side.
+  [[nodiscard]] CopyRef spread_over(const std::array<CopyRef, 2>& copies) const;
+  [[nodiscard]] size_t pages() const { return reads_.size(); }
   // An `unmarked` read travels as a batch run's does, whatever the run's class.
   void add(CopyRef copy, Page page, bool unmarked = false);
   // Leaves the messages in the lane, for the caller to flush.
