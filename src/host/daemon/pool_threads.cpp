@@ -19,7 +19,8 @@ constexpr Duration kOfferCoreAfter = 30us;  // Until then a reply is likely to b
 
 // Each look costs the standby a wake-up. So it looks about once in every few visits, within these bounds.
 constexpr Duration kLeastGap = 100us;
-constexpr Duration kGapBesidePollers = 1ms;  // Of two, one looks after the more urgent.
+constexpr Duration kLeastGapOnFewCores = 2ms;  // There each look takes a core from a program or a worker.
+constexpr Duration kGapBesidePollers = 1ms;    // Of two, one looks after the more urgent.
 constexpr Duration kLongestGap = 8ms;
 constexpr Duration kGapForOneProcess = 50ms;  // A worker that it blocks keeps no other process waiting.
 constexpr uint64_t kVisitsPerLook = 4;
@@ -155,15 +156,17 @@ class PoolThreads::Thread final : public Worker {
 PoolThreads::PoolThreads(net::Caller& caller, uint64_t incarnation, Pools::Cores cores)
     : caller_(caller),
       incarnation_(incarnation),
+      least_gap_(cores.all < 4 ? kLeastGapOnFewCores : kLeastGap),
       pools_(cores, [this](Job) -> Signals& { return signals_.emplace_back(standby_bell_); }) {}
 
 Result<std::unique_ptr<PoolThreads>> PoolThreads::start(net::Caller& caller, uint64_t incarnation,
-                                                        Pools::Cores cores) {
+                                                        Pools::Cores cores, bool keeps_cores_awake) {
   struct sigaction interruption{};
   interruption.sa_handler = [](int) {};
   sigaction(SIGURG, &interruption, nullptr);
   std::unique_ptr<PoolThreads> self(new PoolThreads(caller, incarnation, cores));
   for (const Job job : kJobs) FARFENCE_TRY(self->hire(self->pools_[job]));
+  if (keeps_cores_awake) FARFENCE_TRY(self->awake_cores_.start());
   self->standby_ = std::jthread([owner = self.get()](const std::stop_token& stop) { owner->stand_by(stop); });
   return self;
 }
@@ -191,7 +194,9 @@ void PoolThreads::look_for_spare_cores(Instant now) {
   constexpr Duration kEvery = 100ms;
   constexpr double kLeastIdle = 0.25;
   if (now - idle_cores_.measured_at() < kEvery || (has_spare_core_ && polling() == 0)) return;
-  has_spare_core_ = idle_cores_.measure(now) >= (has_spare_core_ ? kLeastIdle : 1 + kLeastIdle);
+  const double kept_awake =
+      to_seconds(awake_cores_.take_time_spent()) / to_seconds(now - idle_cores_.measured_at());
+  has_spare_core_ = idle_cores_.measure(now) + kept_awake >= (has_spare_core_ ? kLeastIdle : 1 + kLeastIdle);
 }
 
 void PoolThreads::stand_by(const std::stop_token& stop) {
@@ -217,9 +222,11 @@ void PoolThreads::stand_by(const std::stop_token& stop) {
       }
     }
     look_for_spare_cores(now);
+    awake_cores_.set_wanted(
+        pools_[Job::service_faults].polling() + pools_[Job::busy_service_faults].polling() != 0);
     if (visits != before) active_at = now;
     const unsigned pollers = polling();
-    gap = std::clamp(visits - before >= kVisitsPerLook ? gap / 2 : gap * 2, kLeastGap, kLongestGap);
+    gap = std::clamp(visits - before >= kVisitsPerLook ? gap / 2 : gap * 2, least_gap_, kLongestGap);
     if (pools_.processes() <= 1) gap = kGapForOneProcess;
     if (pollers != 0) gap = pollers == 1 ? kLeastGap : kGapBesidePollers;
     // A worker that wakes after this store rings, and one that woke before it is seen to be awake.

@@ -5,6 +5,7 @@
 #include <list>
 #include <thread>
 
+#include "host/daemon/awake_cores.h"
 #include "host/daemon/bell.h"
 #include "host/daemon/idle_cores.h"
 #include "host/pools/pooled_partition.h"
@@ -17,7 +18,7 @@ namespace farfence::host {
 class PoolThreads {
  public:
   static Result<std::unique_ptr<PoolThreads>> start(net::Caller& caller, uint64_t incarnation,
-                                                    Pools::Cores cores);
+                                                    Pools::Cores cores, bool keeps_cores_awake = false);
   ~PoolThreads();
 
   [[nodiscard]] Pools& pools() { return pools_; }
@@ -52,8 +53,10 @@ class PoolThreads {
 
   net::Caller& caller_;
   const uint64_t incarnation_;
+  const Duration least_gap_;  // Between the standby's looks.
   Bell standby_bell_;
   std::atomic<bool> standby_dozes_ = false;
+  AwakeCores awake_cores_;
   IdleCores idle_cores_;
   alignas(64) std::atomic<bool> has_spare_core_ = true;
   std::deque<Signals> signals_;  // By job.
