@@ -1,5 +1,6 @@
 """The host daemon keeps to its own memory, lets a hang show, and finds a place in a fleet with a long history."""
 
+import ctypes
 import os
 import random
 import signal
