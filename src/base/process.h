@@ -5,6 +5,7 @@
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
 
+#include <csignal>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -33,6 +34,8 @@ inline int outer_tid(int pid, int tid) {
   const Fd pid_namespace(open(("/proc/" + std::to_string(pid) + "/ns/pid").c_str(), O_RDONLY | O_CLOEXEC));
   return ioctl(pid_namespace.get(), kernel::kPidFromNamespace, tid);
 }
+
+inline bool is_thread_of(int pid, int tid) { return tid > 0 && tgkill(pid, tid, 0) == 0; }
 
 inline std::vector<int> all_process_ids() {
   std::vector<int> ids;

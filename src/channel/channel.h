@@ -233,8 +233,11 @@ struct Previews {
 // the fault begins, and raises SIGSYS. With that pending the kernel does not let the thread sleep; it spins
 // in the handler instead, until its page has come.
 
-inline constexpr uint32_t kNudgeSlots = 1024;
+inline constexpr uint32_t kNudgeSlots = 1024;  // In one table.
+inline constexpr uint32_t kNudgeTables = 64;
+inline constexpr uint32_t kMostCounters = 1024;  // That a process has at one time.
 inline constexpr uint32_t kNothingToAwait = ~0U;
+inline constexpr uint32_t kBeingMoved = ~1U;
 
 struct Nudges {
   // By the daemon: what the thread waits for, written as a hint is. The thread zeroes it.
@@ -242,9 +245,32 @@ struct Nudges {
     std::atomic<uint32_t> word;
   };
 
+  [[nodiscard]] static Page page_in(uint32_t answer) { return (answer & ~kHintForWrite) - 1; }
+
   // By the process: its threads that may be nudged. Zero is a free slot.
   alignas(64) std::array<std::atomic<int>, kNudgeSlots> threads;
   std::array<Answer, kNudgeSlots> answers;
+};
+
+// A thread whose page has come may have lost its core, and Linux can leave it waiting for milliseconds beside
+// idle ones. The daemon then confines it to one of those, and at once gives it back its affinity. Its answer
+// is kBeingMoved meanwhile, which keeps it in the handler. By the daemon, for its successor.
+struct MovedThread {
+  std::atomic<uint32_t> slot;  // Plus one. Set after the rest.
+  uint32_t core;
+  std::array<uint64_t, 16> allowed;
+};
+
+// The daemon polls only the counters that were used last. Another's thread sets that counter's bit, and then
+// raises `reports`. The daemon clears the bit.
+struct MoreNudges {
+  alignas(64) std::atomic<uint32_t> reports;
+  alignas(64) std::array<std::atomic<uint64_t>, kMostCounters / 64> reported;
+  alignas(64) MovedThread moved;
+  alignas(64) std::atomic<uint32_t> tables_used;  // By the process, of those below.
+  // By the daemon, for each slot: its counter's number plus one, while that is not polled.
+  alignas(64) std::array<std::atomic<uint16_t>, kNudgeTables * kNudgeSlots> unpolled;
+  std::array<Nudges, kNudgeTables - 1> tables;
 };
 
 // Why the daemon is about to kill the process. The evictor tells the program's user, and rings the doorbell.
@@ -347,6 +373,22 @@ struct Channel {
   [[nodiscard]] bool orders_settled() const {
     return std::ranges::all_of(orders, [](const Order& order) { return order.settled == order.issued; });
   }
+  // Slots are numbered through all the tables.
+  [[nodiscard]] uint32_t nudge_slots_used() const {
+    return (1 + std::min(more_nudges.tables_used.load(), kNudgeTables - 1)) * kNudgeSlots;
+  }
+  Nudges& nudge_table(uint32_t slot) {
+    return slot < kNudgeSlots ? nudges : more_nudges.tables[(slot / kNudgeSlots) - 1];
+  }
+  std::atomic<int>& nudged_thread(uint32_t slot) { return nudge_table(slot).threads[slot % kNudgeSlots]; }
+  std::atomic<uint32_t>& nudge_answer(uint32_t slot) {
+    return nudge_table(slot).answers[slot % kNudgeSlots].word;
+  }
+  // Whether a thread with this answer, which is not zero, may try its instruction again.
+  [[nodiscard]] bool has_come(uint32_t answer) const {
+    const Page page = Nudges::page_in(answer);
+    return page >= kArenaPages || ((answer & kHintForWrite) != 0 ? unprotected : resident).test(page);
+  }
 
   alignas(64) std::atomic<uint32_t> evictor_bell;
   alignas(64) std::atomic<uint64_t> daemon_incarnation;  // Changes when a new daemon takes over.
@@ -403,6 +445,7 @@ struct Channel {
   // By the process, for a parent's fork_end: the kernel may write to the page without waiting for a fault, so
   // it may not be write-protected.
   alignas(kPageBytes) PageBits staying_at_fork;
+  alignas(kPageBytes) MoreNudges more_nudges;
 };
 
 // The file is sparse, and has this size in every release. Each end maps as much of it as it knows.

@@ -20,10 +20,12 @@ using Features = uint64_t;
 inline constexpr Features kSyntheticNonces = 1;  // See PageSealer.
 inline constexpr Features kMigrations = 2;       // See Migration.
 inline constexpr Features kSecondNames = 4;      // See SecondNames.
+inline constexpr Features kMoreNudges = 1 << 5;  // See MoreNudges.
 inline constexpr Features kLooks = 1 << 8;       // See Looks.
 inline constexpr Features kZeroPages = 1 << 12;  // See ZeroPages.
 // Those of this release.
-inline constexpr Features kFeatures = kSyntheticNonces | kMigrations | kSecondNames | kLooks | kZeroPages;
+inline constexpr Features kFeatures =
+    kSyntheticNonces | kMigrations | kSecondNames | kMoreNudges | kLooks | kZeroPages;
 // Those of the earliest release that this one works with. Its state and its runs all need them.
 inline constexpr Features kLeastFeatures = kSyntheticNonces;
 inline constexpr std::string_view kEarliestRelease = "0.6.1";

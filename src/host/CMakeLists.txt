@@ -96,9 +96,11 @@ farfence_unit_test(fetching_test SOURCES paging/evicting/write_habits_test.cpp p
   paging/fetching/read_back_test.cpp LIBRARIES farfence_pager)
 
 add_library(farfence_host STATIC
+  daemon/arena/core_watch.cpp
   daemon/arena/kernel_trial.cpp
   daemon/arena/nudges.cpp
   daemon/arena/sharers.cpp
+  daemon/arena/thread_mover.cpp
   daemon/arena/userfault.cpp
   daemon/commands/commands.cpp
   daemon/commands/local_memory.cpp
@@ -157,6 +159,6 @@ farfence_unit_test(admission_test SOURCES daemon/processes/admission_test.cpp da
 farfence_unit_test(ended_counts_test SOURCES daemon/processes/ended_counts_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(memory_cgroups_test SOURCES daemon/processes/memory_cgroups_test.cpp daemon/sampler/readings_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(spin_allowance_test SOURCES daemon/arena/crowding_test.cpp daemon/arena/spin_allowance_test.cpp LIBRARIES farfence_host)
-farfence_unit_test(paused_threads_test SOURCES daemon/arena/paused_threads_test.cpp LIBRARIES farfence_host)
+farfence_unit_test(paused_threads_test SOURCES daemon/arena/paused_threads_test.cpp daemon/arena/thread_mover_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(waits_test SOURCES daemon/arena/report_delay_test.cpp paging/run_waits_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(tender_test SOURCES daemon/processes/tender_test.cpp LIBRARIES farfence_host)

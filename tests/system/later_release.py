@@ -39,7 +39,7 @@ class Source:
         self.edited.add(file)
 
     def change_constant(self, folder, name, value):
-        self.replace(folder, rf"\b{name} = ([^;]+);", lambda match: f"{name} = {value.replace('OLD', match[1])};")
+        self.replace(folder, rf"\b{name} =\s+([^;]+);", lambda match: f"{name} = {value.replace('OLD', match[1])};")
 
     def add_member(self, folder, struct, member):
         self.replace(folder, rf"^(struct {struct} {{.*?^)}};", lambda match: f"{match[1]}{member};\n}};")

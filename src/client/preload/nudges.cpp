@@ -10,6 +10,7 @@ namespace {
 
 // A few misses long. Then the thread faults again, and the daemon lets it sleep.
 constexpr uint64_t kSpinMicroseconds = 150;
+constexpr uint64_t kLongestMoveMicroseconds = 100'000;
 constexpr timespec kUnansweredNap{.tv_sec = 0, .tv_nsec = 100'000};
 
 [[gnu::tls_model("initial-exec")]] constinit thread_local uint32_t own_slot = 0;
@@ -45,7 +46,7 @@ stack_t present_stack() {
 // Returns whether the thread had one.
 bool give_up_slot(const Attachment& attachment) {
   auto tid = static_cast<int>(sys(SYS_gettid));
-  return attachment.host.evictor.channel().nudges.threads[own_slot].compare_exchange_strong(tid, 0);
+  return attachment.host.evictor.channel().nudged_thread(own_slot).compare_exchange_strong(tid, 0);
 }
 
 // The daemon switches a counter off at the first fault after its thread has given up its slot.
@@ -73,25 +74,50 @@ bool give_thread_a_signal_stack() {
   return sys(SYS_sigaltstack, &stack, nullptr) == 0;
 }
 
-bool has_come(const channel::Channel& channel, uint32_t answer) {
-  const Page page = (answer & ~channel::kHintForWrite) - 1;
-  return page >= kArenaPages ||
-         ((answer & channel::kHintForWrite) != 0 ? channel.unprotected : channel.resident).test(page);
+void take_slot(channel::Channel& channel, int tid) {
+  for (uint32_t slot = 0; slot < channel::kNudgeTables * channel::kNudgeSlots; ++slot) {
+    if (uint32_t used = (slot / channel::kNudgeSlots) - 1; slot == channel.nudge_slots_used())
+      channel.more_nudges.tables_used.compare_exchange_strong(used, used + 1);
+    std::atomic<int>& thread = channel.nudged_thread(slot);
+    if (int free = 0; thread != 0 || !thread.compare_exchange_strong(free, tid)) continue;
+    own_slot = slot;
+    return;
+  }
+}
+
+void report_fault(channel::MoreNudges& more, uint32_t counter) {
+  more.reported[counter / 64 % more.reported.size()] |= uint64_t{1} << (counter % 64);
+  ++more.reports;
+}
+
+void report_all_counters(channel::MoreNudges& more) {
+  for (std::atomic<uint64_t>& word : more.reported) word = ~uint64_t{0};
+  ++more.reports;
+}
+
+// Returns zero if there was none. The program must not run with the affinity that it has during a move,
+// unless no daemon comes to finish that.
+uint32_t take_answer(Word& answer) {
+  const SpinBudget spin(kSpinMicroseconds);
+  const SpinBudget patience(kLongestMoveMicroseconds);
+  for (;;) {
+    uint32_t word = answer;
+    if (word == channel::kBeingMoved && patience.pause()) {
+      if (!spin.pause()) sleep_while(answer, word, &kUnansweredNap);
+    } else if (answer.compare_exchange_strong(word, 0)) {
+      return word;
+    }
+  }
 }
 
 }  // namespace
 
 void offer_thread_for_nudges(const Attachment& attachment) {
   if (!is_to_spin(attachment)) return;
-  auto& threads = attachment.host.evictor.channel().nudges.threads;
+  channel::Channel& channel = attachment.host.evictor.channel();
   const auto tid = static_cast<int>(sys(SYS_gettid));
   stacks_owner = tid;
-  if (!give_thread_a_signal_stack() || threads[own_slot] == tid) return;
-  for (uint32_t slot = 0; slot < threads.size(); ++slot) {
-    if (int free = 0; threads[slot] != 0 || !threads[slot].compare_exchange_strong(free, tid)) continue;
-    own_slot = slot;
-    return;
-  }
+  if (give_thread_a_signal_stack() && channel.nudged_thread(own_slot) != tid) take_slot(channel, tid);
 }
 
 void withdraw_thread_from_nudges(const Attachment& attachment) {
@@ -131,26 +157,30 @@ bool is_nudge(const siginfo_t& info) {
 bool nudged_page_has_come() {
   const Attachment* attachment = current_attachment();
   if (attachment == nullptr) return false;
-  const channel::Channel& channel = attachment->host.evictor.channel();
-  const uint32_t answer = channel.nudges.answers[own_slot].word;
-  return answer != 0 && has_come(channel, answer);
+  channel::Channel& channel = attachment->host.evictor.channel();
+  const uint32_t answer = channel.nudge_answer(own_slot);
+  return answer != 0 && channel.has_come(answer);
 }
 
 void await_nudged_page(const ucontext_t& interrupted) {
   was_nudged = true;
   const Attachment* attachment = current_attachment();
   if (attachment == nullptr) return;  // It was pending at an exec.
+  channel::Channel& channel = attachment->host.evictor.channel();
+  Word& answer = channel.nudge_answer(own_slot);
+  if (const uint32_t counter = channel.more_nudges.unpolled[own_slot]; counter != 0)
+    report_fault(channel.more_nudges, counter - 1);
   if (!is_own(interrupted.uc_stack)) {
     give_up_slot(*attachment);  // An inline call has replaced it.
   } else if (const WorkWhileWaiting work = work_while_waiting; work != nullptr && !nudged_page_has_come()) {
     work(interrupted);
   }
-  channel::Channel& channel = attachment->host.evictor.channel();
-  Word& answer = channel.nudges.answers[own_slot].word;
   for (const SpinBudget spin(kSpinMicroseconds); spin.pause();) {
-    if (const uint32_t word = answer; word != 0 && has_come(channel, word)) break;
+    if (const uint32_t word = answer; word != 0 && channel.has_come(word)) break;
   }
-  if (answer.exchange(0) == 0) sleep_while(answer, 0, &kUnansweredNap);
+  if (take_answer(answer) != 0) return;
+  report_all_counters(channel.more_nudges);
+  sleep_while(answer, 0, &kUnansweredNap);
 }
 
 }  // namespace farfence::client

@@ -6,7 +6,9 @@
 
 #include <algorithm>
 #include <csignal>
+#include <latch>
 #include <random>
+#include <thread>
 
 #include "support/paged.h"
 
@@ -174,6 +176,61 @@ TEST_F(Nudged, ThreadsLeaveNoStackBehind) {
     });
   }
   EXPECT_LE(mapping_count(), before + 4);
+}
+
+// As in a server with a thread for each connection. More are idle than one table has slots for, and more miss
+// than the daemon polls.
+TEST_F(Nudged, ManyThreadsTakeTurns) {
+  constexpr int kIdle = 1100;
+  constexpr unsigned kBusy = 48;
+  std::latch started(kIdle);
+  std::latch finished(1);
+  std::vector<std::jthread> idle;
+  for (int count = 0; count < kIdle; ++count) {
+    idle.emplace_back([&] {
+      started.count_down();
+      finished.wait();
+    });
+  }
+  started.wait();
+  std::vector<Bytes> targets(kBusy * 200);
+  std::ranges::generate(targets, [&] { return any_page(); });
+  std::array<std::atomic<bool>, kBusy> has_turn{true};
+  in_threads(kBusy, [&](unsigned index) {
+    for (size_t next = index; next < targets.size(); next += kBusy) {
+      has_turn[index].wait(false);
+      has_turn[index] = false;
+      EXPECT_HOLDS(targets[next], 1);
+      has_turn[(index + 1) % kBusy] = true;
+      has_turn[(index + 1) % kBusy].notify_all();
+    }
+  });
+  finished.count_down();
+}
+
+// The other thread keeps taking this one's core, so the daemon moves it whenever a core is idle.
+TEST_F(Nudged, TheAffinityNeverSeemsToChange) {
+  cpu_set_t allowed{};
+  must(sched_getaffinity(0, sizeof allowed, &allowed));
+  std::atomic<int> core = sched_getcpu();
+  const std::jthread rival([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      cpu_set_t same{};
+      CPU_SET(core, &same);
+      sched_setaffinity(0, sizeof same, &same);
+      std::this_thread::sleep_for(std::chrono::microseconds(100));
+      const auto end = std::chrono::steady_clock::now() + std::chrono::microseconds(300);
+      while (std::chrono::steady_clock::now() < end) {
+      }
+    }
+  });
+  for (int round = 0; round < kMisses; ++round) {
+    touch(any_page());
+    cpu_set_t present{};
+    must(sched_getaffinity(0, sizeof present, &present));
+    ASSERT_TRUE(CPU_EQUAL(&present, &allowed));
+    core = sched_getcpu();
+  }
 }
 
 TEST_F(Nudged, ParentAndChildBothGoOn) {

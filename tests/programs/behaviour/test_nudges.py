@@ -1,7 +1,6 @@
 """The cases that a signal in a page fault could upset, with threads that spin for their pages."""
 
 import os
-import signal
 from pathlib import Path
 
 import pytest
@@ -29,16 +28,28 @@ def counters(cluster):
     return sum("perf_event" in target for target in read_unless_gone(descriptors, os.readlink))
 
 
+def repeat(cluster, case):
+    return cluster.start([PROGRAM, f"--gtest_filter=Nudged.{case}", "--gtest_repeat=-1", "--gtest_brief=1",
+                          "--gtest_break_on_failure"], limit=QUOTA, wait="spin")
+
+
+def test_every_thread_that_misses_often_gets_a_counter_however_many_came_before(cluster):
+    wait_until(lambda: counters(cluster) == 0)
+    program = repeat(cluster, "ManyThreadsTakeTurns")
+    wait_until(lambda: counters(cluster) > 32, timeout=120)  # The most that are polled.
+    assert program.poll() is None
+    program.kill()
+
+
 def test_a_counter_lasts_no_longer_than_its_process_and_outwaits_a_paused_daemon(cluster):
     wait_until(lambda: counters(cluster) == 0)
-    program = cluster.start([PROGRAM, "--gtest_filter=Nudged.NoCallIsInterrupted", "--gtest_repeat=-1",
-                             "--gtest_brief=1", "--gtest_break_on_failure"], limit=QUOTA, wait="spin")
+    program = repeat(cluster, "NoCallIsInterrupted")
     wait_until(lambda: counters(cluster) == 1)
-    os.kill(cluster.pid("host0"), signal.SIGSTOP)
+    cluster.pause("host0")
     try:
         wait_until(lambda: process_state(program.pid) in "SD")
     finally:
-        os.kill(cluster.pid("host0"), signal.SIGCONT)
+        cluster.resume("host0")
 
     def misses():
         return sum(partition["misses"] for partition in cluster.status()["hosts"][0]["partitions"])

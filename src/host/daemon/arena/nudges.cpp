@@ -4,11 +4,9 @@
 #include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
-#include <sys/mman.h>
 #include <sys/syscall.h>
 
 #include <csignal>
-#include <cstring>
 #include <mutex>
 
 #include "base/proc_files.h"
@@ -22,6 +20,8 @@ namespace {
 constexpr unsigned kFaultsPerCounter = 32;      // Opening one costs about as much as that many nudges save.
 constexpr Duration kIdleCounter = 1s;           // After this it may go to another thread.
 constexpr Duration kIdleScarceCounter = 100ms;  // One of the few that a CPU quota allows.
+// From a fault. Whatever has taken the thread's core often leaves it sooner than another core could wake.
+constexpr Duration kLateAfter = 80us;
 constexpr Duration kAfterFailure = 10s;
 // A nudge for a local fault is all loss, and as large as the gain on a far one.
 constexpr int kMostCredit = 16;
@@ -35,12 +35,11 @@ bool is_real_time(int tid) {
 
 // Counts the thread's faults in user mode, once it is enabled. It ends with an exec.
 Result<Fd> open_counter(int pid, int tid) {
-  const auto is_own_thread = [&] { return tid > 0 && tgkill(pid, tid, 0) == 0; };
-  if (!is_own_thread() || is_real_time(tid)) return Fd();
+  if (!is_thread_of(pid, tid) || is_real_time(tid)) return Fd();
   perf_event_attr event{
       .type = PERF_TYPE_SOFTWARE, .size = sizeof event, .config = PERF_COUNT_SW_PAGE_FAULTS};
   event.sample_period = event.wakeup_events = 1;
-  event.sample_type = PERF_SAMPLE_IP | PERF_SAMPLE_TIME | PERF_SAMPLE_ADDR;
+  event.sample_type = FaultSamples::kFields;
   event.use_clockid = 1;
   event.clockid = CLOCK_MONOTONIC;
   event.disabled = event.exclude_kernel = event.remove_on_exec = 1;
@@ -50,7 +49,14 @@ Result<Fd> open_counter(int pid, int tid) {
                      fcntl(counter.get(), F_SETSIG, SIGSYS) == 0 &&
                      fcntl(counter.get(), F_SETFL, O_ASYNC) == 0;
   if (!ready && errno != ESRCH) return fail_errno("cannot count a thread's page faults");
-  return ready && is_own_thread() ? std::move(counter) : Fd();  // The id may have passed on meanwhile.
+  return ready && is_thread_of(pid, tid) ? std::move(counter) : Fd();  // The id may have passed on meanwhile.
+}
+
+// Each counter takes a descriptor and a mapping, which another process may need to attach. The kernel gives
+// the lowest free number, so this bounds all processes' counters together.
+bool is_spare(const Fd& descriptor) {
+  constexpr int kMostInAll = 8192;
+  return descriptor.get() < std::min(getdtablesize() / 8, kMostInAll);
 }
 
 SpinAllowance::Reading read_use(int pid, const CpuQuota& quota) {
@@ -67,52 +73,98 @@ unsigned host_cores() {
 }  // namespace
 
 Nudges::Nudges(channel::Channel& channel, uint64_t arena_address)
-    : channel_(channel), arena_(arena_address), crowding_(host_cores(), channel.assistants, channel.pause) {}
+    : channel_(channel),
+      arena_(arena_address),
+      mover_(channel),
+      crowding_(host_cores(), channel.assistants, channel.pause) {}
 
-uint64_t Nudges::head_of(size_t index) const {
-  return __atomic_load_n(&reinterpret_cast<const perf_event_mmap_page*>(ring(index))->data_head,
-                         __ATOMIC_ACQUIRE);
+bool Nudges::has_its_thread(const Counter& counter) const {
+  return counter.fd && channel_.nudged_thread(counter.slot) == counter.tid;
 }
 
 uint64_t Nudges::mark() const {
-  uint64_t sum = 0;
-  for (size_t index = 0, count = count_; index < count; ++index) sum += head_of(index);
+  uint64_t sum = count_ > kMostPolled ? channel_.more_nudges.reports.load() : 0;
+  for (const Seat* seat : polled()) sum += seat->samples.mark() + (is_late(*seat) ? 1 : 0);
   return sum;
 }
 
 void Nudges::read_faults(std::vector<Fault>& faults, Instant now) {
-  for (size_t index = 0, count = count_; index < count; ++index) {
-    if (head_of(index) == heads_[index].load(std::memory_order_relaxed)) continue;
-    const std::lock_guard lock(seats_[index].mutex);
-    Counter& counter = seats_[index].counter;
-    const uint64_t head = head_of(index);
-    const uint64_t unread_bytes = head - heads_[index].exchange(head);
-    if (unread_bytes == 0 || !counter.fd) continue;
-    // Only the latest matters, since the thread has got past the others.
-    const auto word_before_head = [&](uint64_t back) {
-      uint64_t word = 0;
-      std::memcpy(&word, ring(index) + kPageBytes + (head - back * sizeof word) % kPageBytes, sizeof word);
-      return word;
-    };
-    const uint64_t address = word_before_head(1);
-    const uint32_t answer = answer_for(address);
-    const Instant last_used_at = counter.used_at;
-    judge(counter, address, answer, now);
-    ask_for_review(now);
-    if (counter.muted) continue;
-    channel_.nudges.answers[counter.slot].word.store(answer, std::memory_order_release);
-    if (answer == channel::kNothingToAwait) continue;
-    crowding_.note_fault(counter.tid, now);
-    // A thread that gets no answer faults again and again. The oldest sample may be half overwritten.
-    const uint64_t oldest = std::min(unread_bytes, kPageBytes / 2) / sizeof(uint64_t);
-    const Instant faulted_at(Duration(word_before_head(oldest - 2)));
-    faults.push_back({.page = (answer & ~channel::kHintForWrite) - 1,
-                      .write = (answer & channel::kHintForWrite) != 0,
-                      .nudged = true,
-                      .instruction = word_before_head(3),
-                      .read_at = now,
-                      .unread = now - std::clamp(faulted_at, std::min(last_used_at, now), now)});
+  for (Seat* seat : polled()) {
+    if (seat->samples.has_unread()) read_fault(*seat, faults, now);
   }
+  if (count_ > kMostPolled) read_reported_faults(faults, now);
+  for (Seat* seat : polled()) {
+    if (is_late(*seat)) help_late_thread(*seat, now);
+  }
+}
+
+void Nudges::read_reported_faults(std::vector<Fault>& faults, Instant now) {
+  channel::MoreNudges& more = channel_.more_nudges;
+  if (const uint32_t reports = more.reports;
+      reports_seen_ == reports || reports_seen_.exchange(reports) == reports)
+    return;
+  for (size_t word = 0; word < more.reported.size(); ++word) {
+    for (uint64_t bits = more.reported[word] != 0 ? more.reported[word].exchange(0) : 0; bits != 0;
+         bits &= bits - 1) {
+      const size_t number = (64 * word) + std::countr_zero(bits);
+      if (number >= count_ || !seats_[number]->samples.has_unread()) continue;
+      read_fault(*seats_[number], faults, now);
+      start_polling(*seats_[number]);
+    }
+  }
+}
+
+void Nudges::read_fault(Seat& seat, std::vector<Fault>& faults, Instant now) {
+  const std::lock_guard lock(seat.mutex);
+  Counter& counter = seat.counter;
+  const std::optional<FaultSamples::Sample> sample = seat.samples.take();
+  if (!sample || !counter.fd) return;
+  const uint32_t answer = answer_for(sample->address);
+  const Instant last_used_at = seat.used_at.exchange(now);
+  judge(counter, sample->address, answer, now);
+  ask_for_review(now);
+  if (counter.muted) return;
+  counter.last_core = sample->core;
+  seat.late_from = now + kLateAfter;
+  channel_.nudge_answer(counter.slot).store(answer, std::memory_order_release);
+  if (answer == channel::kNothingToAwait) return;
+  crowding_.note_fault(counter.tid, now);
+  faults.push_back({.page = channel::Nudges::page_in(answer),
+                    .write = (answer & channel::kHintForWrite) != 0,
+                    .nudged = true,
+                    .instruction = sample->instruction,
+                    .read_at = now,
+                    .unread = now - std::clamp(sample->time, std::min(last_used_at, now), now)});
+}
+
+bool Nudges::is_late(const Seat& seat) const {
+  const uint32_t answer = channel_.nudge_answer(seat.slot);
+  return channel::Nudges::page_in(answer) < kArenaPages && clock_now() >= seat.late_from.load() &&
+         channel_.has_come(answer);
+}
+
+// Each further attempt waits twice as long.
+void Nudges::help_late_thread(Seat& seat, Instant now) {
+  const std::unique_lock lock(seat.mutex, std::try_to_lock);
+  if (!lock || !is_late(seat)) return;
+  seat.late_from = now + (now - seat.used_at.load());
+  const Counter& counter = seat.counter;
+  if (has_its_thread(counter))
+    mover_.move_to_idle_core({counter.slot, counter.outer_tid, counter.last_core, counter.last_answer});
+}
+
+// In place of the seat that has been polled for longest. A race can leave a thread misinformed, but one that
+// gets no answer has every counter read.
+void Nudges::start_polling(Seat& seat) {
+  set_polled(seat, true);
+  if (std::ranges::any_of(polled_, [&](const Seat* one) { return one == &seat; })) return;
+  set_polled(*polled_[turns_at_polling_++ % kMostPolled].exchange(&seat), false);
+}
+
+void Nudges::set_polled(Seat& seat, bool polled) {
+  const std::lock_guard lock(seat.mutex);
+  if (has_its_thread(seat.counter))
+    channel_.more_nudges.unpolled[seat.counter.slot] = polled ? 0 : seat.number + 1;
 }
 
 // The counter does not say whether a fault is for a write. But only a write faults on a page that is mapped.
@@ -129,18 +181,15 @@ uint32_t Nudges::answer_for(uint64_t address) const {
 void Nudges::judge(Counter& counter, uint64_t address, uint32_t answer, Instant now) {
   const bool again = std::exchange(counter.last_address, address) == address && counter.last_answer == answer;
   counter.last_answer = answer;
-  counter.used_at = now;
   counter.credit = std::min(counter.credit + (answer != channel::kNothingToAwait ? 1 : -1), kMostCredit);
   if (counter.credit < 0) counter.muted_until = now + kMutedForLocalFaults;
-  if (again || counter.credit < 0 || !crowding_.fits(now) ||
-      channel_.nudges.threads[counter.slot] != counter.tid)
-    mute(counter);
+  if (again || counter.credit < 0 || !crowding_.fits(now) || !has_its_thread(counter)) mute(counter);
 }
 
 void Nudges::mute(Counter& counter) {
   if (!counter.fd || std::exchange(counter.muted, true)) return;
   ioctl(counter.fd.get(), PERF_EVENT_IOC_DISABLE, 0);
-  channel_.nudges.answers[counter.slot].word = channel::kNothingToAwait;
+  channel_.nudge_answer(counter.slot) = channel::kNothingToAwait;
 }
 
 void Nudges::set_watched(bool watched) {
@@ -150,19 +199,18 @@ void Nudges::set_watched(bool watched) {
 }
 
 void Nudges::mute_all() {
-  for (Seat& seat : std::span(seats_).first(count_)) {
-    const std::lock_guard lock(seat.mutex);
-    mute(seat.counter);
+  for (const auto& seat : seats()) {
+    const std::lock_guard lock(seat->mutex);
+    mute(seat->counter);
   }
 }
 
 void Nudges::unmute(Counter& counter, Instant now) {
-  counter.used_at = now;
   ask_for_review(now);
   if (!counter.muted || now < counter.muted_until || !affordable_ || is_real_time(counter.outer_tid)) return;
   counter.muted = false;
   counter.credit = std::max(counter.credit, kMostCredit / 4);
-  channel_.nudges.answers[counter.slot].word = 0;
+  channel_.nudge_answer(counter.slot) = 0;
   ioctl(counter.fd.get(), PERF_EVENT_IOC_ENABLE, 0);
 }
 
@@ -172,35 +220,71 @@ void Nudges::on_sleeping_fault(int tid, Instant now) {
   if (!watched_ || !crowding_.fits(now)) return;
   const std::unique_lock lock(mutex_, std::try_to_lock);  // The thread's next fault will do as well.
   if (!lock || !watched_) return;
-  const auto& threads = channel_.nudges.threads;
-  for (Seat& seat : std::span(seats_).first(count_)) {
-    if (seat.counter.tid != tid || threads[seat.counter.slot] != tid) continue;
-    const std::lock_guard seat_lock(seat.mutex);
-    return unmute(seat.counter, now);
+  if (Seat* const seat = seat_of(tid)) {
+    seat->used_at = now;
+    start_polling(*seat);
+    const std::lock_guard seat_lock(seat->mutex);
+    return unmute(seat->counter, now);
   }
   if (++uncounted_faults_ < kFaultsPerCounter || now < next_attempt_) return;
   uncounted_faults_ = 0;
-  const auto* const slot = std::ranges::find_if(threads, [&](int one) { return one == tid; });
-  if (slot == threads.end() || !free_counter(now)) return;
-  wanted_slot_ = slot - threads.begin();
+  const uint32_t slot = slot_of(tid);
+  if (slot == kNoSlot || !free_seat(now)) return;
+  wanted_slot_ = slot;
   upkeep_wanted_ = true;
 }
 
-std::optional<size_t> Nudges::free_counter(Instant now) {
-  std::pair<Instant, size_t> idlest{now, 0};
-  for (size_t index = 0; index < count_; ++index) {
-    const std::lock_guard lock(seats_[index].mutex);
-    const Counter& counter = seats_[index].counter;
-    if (channel_.nudges.threads[counter.slot] != counter.tid || !counter.fd) return index;
-    idlest = std::min(idlest, {counter.used_at, index});
+uint32_t Nudges::slot_of(int tid) const {
+  for (uint32_t slot = 0, end = channel_.nudge_slots_used(); slot < end; ++slot) {
+    if (channel_.nudged_thread(slot) == tid) return slot;
   }
+  return kNoSlot;
+}
+
+Nudges::Seat* Nudges::seat_of(int tid) const {
+  const auto found = seats_by_thread_.find(tid);
+  return found != seats_by_thread_.end() && has_its_thread(found->second->counter) ? found->second : nullptr;
+}
+
+// The number after the last is for a new one.
+std::optional<size_t> Nudges::free_seat(Instant now) const {
+  std::pair<Instant, size_t> idlest{now, 0};
+  for (const auto& seat : seats()) {
+    if (!has_its_thread(seat->counter)) return seat->number;
+    idlest = std::min(idlest, {seat->used_at, seat->number});
+  }
+  const bool reports = channel_.ends.both_have(channel::kMoreNudges);
+  const size_t most = reports && now >= short_of_counters_until_ ? seats_.size() : kMostPolled;
   // More spinning threads than its CPU quota has cores could spend it all between two reviews.
-  if (count_ < kMostCounters && static_cast<double>(count_) < quota_.cores) return count_;
-  const Duration enough = count_ < kMostCounters ? kIdleScarceCounter : kIdleCounter;
+  if (count_ < most && static_cast<double>(count_) < quota_.cores) return count_;
+  const Duration enough = count_ < most ? kIdleScarceCounter : kIdleCounter;
   return now - idlest.first > enough ? std::optional(idlest.second) : std::nullopt;
 }
 
+// Null if the daemon is out of mappings.
+Nudges::Seat* Nudges::make_seat() try {
+  const auto number = static_cast<uint32_t>(count_);
+  seats_[number] = std::make_unique<Seat>(number);
+  if (number < kMostPolled) polled_[number] = seats_[number].get();
+  ++count_;
+  return seats_[number].get();
+} catch (const std::bad_alloc&) {
+  return nullptr;
+}
+
+Nudges::Counter Nudges::replace_counter(Seat& seat, Counter counter) {
+  const std::lock_guard lock(seat.mutex);
+  mute(seat.counter);
+  const auto listed = seats_by_thread_.find(seat.counter.tid);
+  if (listed != seats_by_thread_.end() && listed->second == &seat) seats_by_thread_.erase(listed);
+  seat.slot = counter.slot;
+  seat.late_from = kNever;
+  if (counter.fd) seats_by_thread_[counter.tid] = &seat;
+  return std::exchange(seat.counter, std::move(counter));
+}
+
 void Nudges::maintain(int pid, Instant now) {
+  mover_.finish_any_move(pid);
   if (wanted_slot_ != kNoSlot) add_counter(pid, now);
   if (review_wanted_ && review_wanted_.exchange(false)) review_quota(pid, now);
 }
@@ -226,32 +310,28 @@ void Nudges::review_quota(int pid, Instant now) {
 void Nudges::add_counter(int pid, Instant now) {
   const uint32_t slot = wanted_slot_.exchange(kNoSlot);
   if (slot == kNoSlot) return;
-  const int tid = channel_.nudges.threads[slot];
+  const int tid = channel_.nudged_thread(slot);
   const CpuQuota quota = cpu_quota(std::to_string(pid));
   std::unique_lock lock(mutex_);
   if (std::exchange(quota_, quota).cores != quota.cores) {
     allowance_.reset();
     review_wanted_ = true;
   }
-  const std::optional<size_t> index = free_counter(now);
-  const bool has_one = std::ranges::any_of(
-      seats_, [&](const Seat& one) { return one.counter.tid == tid && one.counter.slot == slot; });
-  if (!index || has_one || std::exchange(adding_, true)) return;
-  const auto replace = [&](Counter counter) {
-    const std::lock_guard seat_lock(seats_[*index].mutex);
-    mute(seats_[*index].counter);
-    return std::exchange(seats_[*index].counter, std::move(counter));
-  };
-  const Counter replaced = replace({});
+  const std::optional<size_t> number = free_seat(now);
+  if (!number || seat_of(tid) != nullptr || adding_) return;
+  Seat* const seat = *number < count_ ? seats_[*number].get() : make_seat();
+  if (seat == nullptr) return;
+  adding_ = true;
+  const Counter replaced = replace_counter(*seat, {});
   lock.unlock();
 
   const int outer = outer_tid(pid, tid);
   Result<Fd> fd = open_counter(pid, outer);
-  // Without write access the kernel overwrites old samples, and never waits for a reader.
-  if (fd && *fd &&
-      mmap(ring(*index), kRingBytes, PROT_READ, MAP_SHARED | MAP_FIXED, fd->get(), 0) == MAP_FAILED)
-    fd = fail_errno("cannot map a counter of page faults");
-  if (fd && *fd) shorten_slice(outer);
+  if (fd && *fd && !seat->samples.attach(*fd)) fd = fail_errno("cannot map a counter of page faults");
+  if (fd && *fd) {
+    shorten_slice(outer);
+    mover_.prepare();
+  }
   lock.lock();
   adding_ = false;
   if (!fd) {
@@ -259,8 +339,9 @@ void Nudges::add_counter(int pid, Instant now) {
     static std::once_flag warned;
     std::call_once(warned, [&] { spdlog::warn("threads will sleep through their misses: {}", fd.error()); });
   } else if (*fd) {
-    replace({.fd = std::move(*fd), .tid = tid, .outer_tid = outer, .slot = slot, .used_at = now});
-    count_ = std::max<size_t>(count_, *index + 1);
+    if (!is_spare(*fd)) short_of_counters_until_ = now + kAfterFailure;
+    seat->used_at = now;
+    replace_counter(*seat, {.fd = std::move(*fd), .tid = tid, .outer_tid = outer, .slot = slot});
   }
   lock.unlock();
 }

@@ -1,16 +1,20 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 #include <atomic>
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "base/cgroups.h"
 #include "base/fd.h"
-#include "base/mapping.h"
 #include "base/spinning_mutex.h"
 #include "host/daemon/arena/crowding.h"
+#include "host/daemon/arena/fault_samples.h"
 #include "host/daemon/arena/spin_allowance.h"
+#include "host/daemon/arena/thread_mover.h"
 #include "host/paging/process.h"
 
 namespace farfence::host {
@@ -25,7 +29,7 @@ class Nudges {
  public:
   Nudges(channel::Channel& channel, uint64_t arena_address);
 
-  // Changes with each counted fault. Takes no lock.
+  // Changes with each counted fault, and when a thread is late in taking its page. Takes no lock.
   [[nodiscard]] uint64_t mark() const;
   // Appends the faults that were counted since the last call, and tells their threads what to wait for.
   void read_faults(std::vector<Fault>& faults, Instant now);
@@ -39,9 +43,8 @@ class Nudges {
   void maintain(int pid, Instant now);
 
  private:
-  static constexpr size_t kMostCounters = 32;
-  static constexpr size_t kRingBytes = 2 * kPageBytes;
-  static constexpr uint32_t kNoSlot = channel::kNudgeSlots;
+  static constexpr size_t kMostPolled = 32;  // Each lengthens a poller's round.
+  static constexpr uint32_t kNoSlot = ~0U;
 
   struct Counter {
     Fd fd;
@@ -52,33 +55,52 @@ class Nudges {
     int credit = 0;  // Faults that were ours, less those that were not.
     uint64_t last_address = 0;
     uint32_t last_answer = 0;
-    Instant used_at{};
+    uint32_t last_core = 0;
     Instant muted_until{};
   };
 
-  // Workers that serve different threads share no lock.
-  struct alignas(64) Seat {
-    SpinningMutex mutex;  // Taken after `mutex_`.
-    Counter counter;      // It is replaced only under both.
+  // A place for one counter after another. Workers that serve different threads share no lock.
+  struct Seat {
+    const uint32_t number;
+    FaultSamples samples{};
+    SpinningMutex mutex{};  // Taken after `mutex_`.
+    Counter counter{};      // It is replaced only under both.
+    std::atomic<Instant> used_at{};
+    std::atomic<uint32_t> slot = 0;  // The counter's.
+    std::atomic<Instant> late_from = kNever;
   };
 
-  [[nodiscard]] std::byte* ring(size_t index) const { return rings_.bytes().data() + index * kRingBytes; }
-  [[nodiscard]] uint64_t head_of(size_t index) const;
+  [[nodiscard]] auto seats() const { return std::span(seats_).first(count_); }
+  [[nodiscard]] auto polled() const {
+    return std::span(polled_).first(std::min<size_t>(count_, kMostPolled));
+  }
+  [[nodiscard]] bool has_its_thread(const Counter& counter) const;
+  void read_reported_faults(std::vector<Fault>& faults, Instant now);
+  void read_fault(Seat& seat, std::vector<Fault>& faults, Instant now);
+  [[nodiscard]] bool is_late(const Seat& seat) const;
+  void help_late_thread(Seat& seat, Instant now);
+  void start_polling(Seat& seat);
+  void set_polled(Seat& seat, bool polled);
   [[nodiscard]] uint32_t answer_for(uint64_t address) const;
   void judge(Counter& counter, uint64_t address, uint32_t answer, Instant now);
   void mute(Counter& counter);
   void unmute(Counter& counter, Instant now);
   void mute_all();
-  [[nodiscard]] std::optional<size_t> free_counter(Instant now);
+  [[nodiscard]] uint32_t slot_of(int tid) const;
+  [[nodiscard]] Seat* seat_of(int tid) const;
+  [[nodiscard]] std::optional<size_t> free_seat(Instant now) const;
+  Seat* make_seat();
+  Counter replace_counter(Seat& seat, Counter counter);
   void add_counter(int pid, Instant now);
   void ask_for_review(Instant now);
   void review_quota(int pid, Instant now);
 
   channel::Channel& channel_;
   const uint64_t arena_;
-  // Each counter's ring is mapped over its part of this, so that there is always something to read.
-  Mapping rings_ = Mapping::zeroed(kMostCounters * kRingBytes);
-  std::atomic<size_t> count_ = 0;
+  std::atomic<size_t> count_ = 0;  // Of seats. It only rises.
+  std::array<std::atomic<Seat*>, kMostPolled> polled_{};
+  std::atomic<uint32_t> reports_seen_ = 0;
+  std::atomic<size_t> turns_at_polling_ = 0;
   std::atomic<uint32_t> wanted_slot_ = kNoSlot;
   std::atomic<bool> review_wanted_ = false;
   std::atomic<bool> upkeep_wanted_ = false;
@@ -92,8 +114,10 @@ class Nudges {
   CpuQuota quota_;  // As it was when a counter was last wanted.
   std::optional<SpinAllowance> allowance_;
   bool affordable_ = true;
-  std::array<Seat, kMostCounters> seats_;
-  std::array<std::atomic<uint64_t>, kMostCounters> heads_{};  // How far each ring has been read.
+  Instant short_of_counters_until_{};
+  absl::flat_hash_map<int, Seat*> seats_by_thread_;
+  std::array<std::unique_ptr<Seat>, channel::kMostCounters> seats_;
+  ThreadMover mover_;
   alignas(64) Crowding crowding_;
 };
 

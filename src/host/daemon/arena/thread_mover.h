@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "channel/channel.h"
+#include "host/daemon/arena/core_watch.h"
+
+namespace farfence::host {
+
+// The daemon's side of channel::MovedThread, for one process. Safe for any thread.
+class ThreadMover {
+ public:
+  struct Waiter {
+    uint32_t slot;
+    int tid;          // As the daemon knows it.
+    uint32_t core;    // On which it faulted.
+    uint32_t answer;  // Which it has yet to take.
+  };
+
+  explicit ThreadMover(channel::Channel& channel) : channel_(channel) {}
+
+  // No thread is moved until this has been called. It can block.
+  void prepare();
+  // Does nothing if the thread has a core, or none is idle.
+  void move_to_idle_core(const Waiter& waiter);
+  // An earlier daemon may have ended in the middle of a move.
+  void finish_any_move(int pid);
+
+ private:
+  void finish(uint32_t slot, int tid, uint32_t core, const cpu_set_t& allowed);
+
+  channel::Channel& channel_;
+  std::mutex mutex_;  // No poller waits for it.
+  std::shared_ptr<CoreWatch> cores_;
+};
+
+}  // namespace farfence::host
