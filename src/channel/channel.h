@@ -252,7 +252,7 @@ struct Nudges {
   std::array<Answer, kNudgeSlots> answers;
 };
 
-// A thread whose page has come may have lost its core, and Linux can leave it waiting for milliseconds beside
+// A nudged thread may lose its core, and Linux can leave it waiting for milliseconds beside
 // idle ones. The daemon then confines it to one of those, and at once gives it back its affinity. Its answer
 // is kBeingMoved meanwhile, which keeps it in the handler. By the daemon, for its successor.
 struct MovedThread {
@@ -383,11 +383,6 @@ struct Channel {
   std::atomic<int>& nudged_thread(uint32_t slot) { return nudge_table(slot).threads[slot % kNudgeSlots]; }
   std::atomic<uint32_t>& nudge_answer(uint32_t slot) {
     return nudge_table(slot).answers[slot % kNudgeSlots].word;
-  }
-  // Whether a thread with this answer, which is not zero, may try its instruction again.
-  [[nodiscard]] bool has_come(uint32_t answer) const {
-    const Page page = Nudges::page_in(answer);
-    return page >= kArenaPages || ((answer & kHintForWrite) != 0 ? unprotected : resident).test(page);
   }
 
   alignas(64) std::atomic<uint32_t> evictor_bell;

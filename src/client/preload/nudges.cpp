@@ -95,6 +95,12 @@ void report_all_counters(channel::MoreNudges& more) {
   ++more.reports;
 }
 
+bool has_come(const channel::Channel& channel, uint32_t answer) {
+  const Page page = channel::Nudges::page_in(answer);
+  return page >= kArenaPages ||
+         ((answer & channel::kHintForWrite) != 0 ? channel.unprotected : channel.resident).test(page);
+}
+
 // Returns zero if there was none. The program must not run with the affinity that it has during a move,
 // unless no daemon comes to finish that.
 uint32_t take_answer(Word& answer) {
@@ -159,7 +165,7 @@ bool nudged_page_has_come() {
   if (attachment == nullptr) return false;
   channel::Channel& channel = attachment->host.evictor.channel();
   const uint32_t answer = channel.nudge_answer(own_slot);
-  return answer != 0 && channel.has_come(answer);
+  return answer != 0 && has_come(channel, answer);
 }
 
 void await_nudged_page(const ucontext_t& interrupted) {
@@ -176,7 +182,7 @@ void await_nudged_page(const ucontext_t& interrupted) {
     work(interrupted);
   }
   for (const SpinBudget spin(kSpinMicroseconds); spin.pause();) {
-    if (const uint32_t word = answer; word != 0 && channel.has_come(word)) break;
+    if (const uint32_t word = answer; word != 0 && has_come(channel, word)) break;
   }
   if (take_answer(answer) != 0) return;
   report_all_counters(channel.more_nudges);

@@ -20,8 +20,9 @@ namespace {
 constexpr unsigned kFaultsPerCounter = 32;      // Opening one costs about as much as that many nudges save.
 constexpr Duration kIdleCounter = 1s;           // After this it may go to another thread.
 constexpr Duration kIdleScarceCounter = 100ms;  // One of the few that a CPU quota allows.
-// From a fault. Whatever has taken the thread's core often leaves it sooner than another core could wake.
-constexpr Duration kLateAfter = 80us;
+// A thread that has a core takes its answer well within this. Moving it sooner costs more than it gains,
+// since another service's query is soon over: see journal/threads-without-a-core.md.
+constexpr Duration kLateAfter = 250us;
 constexpr Duration kAfterFailure = 10s;
 // A nudge for a local fault is all loss, and as large as the gain on a far one.
 constexpr int kMostCredit = 16;
@@ -138,9 +139,8 @@ void Nudges::read_fault(Seat& seat, std::vector<Fault>& faults, Instant now) {
 }
 
 bool Nudges::is_late(const Seat& seat) const {
-  const uint32_t answer = channel_.nudge_answer(seat.slot);
-  return channel::Nudges::page_in(answer) < kArenaPages && clock_now() >= seat.late_from.load() &&
-         channel_.has_come(answer);
+  const bool awaits_page = channel::Nudges::page_in(channel_.nudge_answer(seat.slot)) < kArenaPages;
+  return awaits_page && clock_now() >= seat.late_from.load();
 }
 
 // Each further attempt waits twice as long.

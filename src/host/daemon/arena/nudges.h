@@ -29,7 +29,7 @@ class Nudges {
  public:
   Nudges(channel::Channel& channel, uint64_t arena_address);
 
-  // Changes with each counted fault, and when a thread is late in taking its page. Takes no lock.
+  // Changes with each counted fault, and when a thread is late in taking its answer. Takes no lock.
   [[nodiscard]] uint64_t mark() const;
   // Appends the faults that were counted since the last call, and tells their threads what to wait for.
   void read_faults(std::vector<Fault>& faults, Instant now);
