@@ -87,7 +87,7 @@ farfence_unit_test(fleet_test SOURCES fleet/fleet_test.cpp fleet/groups_test.cpp
   LIBRARIES farfence_pager)
 farfence_unit_test(extent_map_test SOURCES replicas/extent_map_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(pool_test SOURCES pools/pool_test.cpp LIBRARIES farfence_pager)
-farfence_unit_test(link_test SOURCES link/flow_window_test.cpp link/link_scheduler_test.cpp link/reply_joiner_test.cpp
+farfence_unit_test(link_test SOURCES link/donor_window_test.cpp link/link_scheduler_test.cpp link/reply_joiner_test.cpp
   LIBRARIES farfence_pager)
 farfence_unit_test(page_table_test SOURCES paging/page_table_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(partition_test SOURCES paging/partition_test.cpp LIBRARIES farfence_pager)

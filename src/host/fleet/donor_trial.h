@@ -103,6 +103,7 @@ struct DonorTrial {
   Laps of_witness;
   int failures = 0;  // In rounds.
   int silences = 0;  // The latest of them, in which it answered nothing.
+  int behind = 0;    // Those after which it said that requests lay unread.
   int outrun = 0;    // Those in which the witness did well, less those in which it failed too.
 };
 

@@ -640,6 +640,18 @@ TEST_F(TrialsTest, ABusyDonorThatWorksButIsFarBehindIsGoneAround) {
   EXPECT_TRUE(run_until(is_late, 150ms));
 }
 
+TEST_F(TrialsTest, AnOverloadedDonorKeepsItsCopiesForHalfAMinute) {
+  donors_[0] = {.busy = true, .bulk_queue = 700ms};
+  fleet_.note_overdue(0);
+  const auto loses_copies = [&] {
+    fleet_.note_work(0);
+    return !fleet_.view()[0].keeps_copies();
+  };
+  EXPECT_FALSE(run_until(loses_copies, 25s));
+  EXPECT_TRUE(fleet_.view()[0].late);
+  EXPECT_TRUE(run_until(loses_copies, 15s));
+}
+
 TEST_F(TrialsTest, ADonorThatOurWritesKeepMakingSilentIsCalledSlow) {
   FakeDonor& donor = donors_[0] = {.byte_time = 10 * kByteAt20Mbit, .buffer = 2s};
   int floods = 0;

@@ -123,7 +123,7 @@ class Pulse {
   bool on_answer(uint64_t id, Instant now, Duration rest) {
     const auto sent = std::ranges::find(in_flight_, id, &Sent::id);
     if (sent == in_flight_.end()) return false;
-    if (sent->at >= answered_at_) measure(now - sent->at, now);
+    if (sent->at >= measured_at_) measure(now - sent->at, now);
     answered_at_ = now;
     confirmed_at_ = sent->at;
     in_flight_.erase(in_flight_.begin(), sent + 1);
@@ -181,6 +181,7 @@ class Pulse {
   // Every timeout grows with the round trip, so a pause must not pass for a slow link. The heartbeats that
   // queued up in it make one sample. That counts only if the next, which follows soon, is slow too.
   void measure(Duration sample, Instant now) {
+    measured_at_ = now;
     allow_for(sample, now);
     least_round_trip_ = std::min(sample, least_round_trip_.value_or(sample) * 129 / 128);
     const Duration credible = 4 * round_trip_ + 1ms;
@@ -202,6 +203,7 @@ class Pulse {
   Instant asked_at_{};
   Instant confirmed_at_{};
   Instant answered_at_{};
+  Instant measured_at_{};
   Instant due_{};
   Duration round_trip_ = 100us;
   Duration allowance_{};

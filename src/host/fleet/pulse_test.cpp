@@ -65,6 +65,15 @@ TEST_F(PulseTest, AfterAnOutageTheNextIsSeenAsSoonAsEver) {
   EXPECT_NE(silences_, 0);
 }
 
+TEST_F(PulseTest, ALongRoundTripIsLearntThoughSeveralHeartbeatsAreAlwaysUnderWay) {
+  constexpr int kUnderWay = 5;
+  for (int beat = 0; beat < 100; ++beat, now_ += 250ms / kUnderWay) {
+    pulse_.on_sent(++last_id_, now_);
+    if (last_id_ > kUnderWay) pulse_.on_answer(last_id_ - kUnderWay, now_ + 1us, kRest);
+  }
+  EXPECT_GT(pulse_.round_trip(), 200ms);
+}
+
 TEST_F(PulseTest, ASlowLinkIsSoonLearnt) {
   for (const Instant end = now_ + 1s; pulse_.due() < end;) answer_after(30ms);
   EXPECT_GT(pulse_.round_trip(), 15ms);

@@ -24,6 +24,7 @@ constexpr int kFailuresToAil = 2;
 constexpr int kFailuresToBeSlow = 8;     // It has been late since the second, and so relieved of our load.
 constexpr int kFailuresOfMany = 24;      // Six seconds.
 constexpr int kFailuresOfStarved = 120;  // After half a minute it is more likely stuck.
+constexpr int kRoundsForEachBehind = 4;
 // While no donor does any work, the fault is more likely a passing one of this host's, and worth waiting for.
 constexpr Duration kLongestSpell = 30s;
 
@@ -327,8 +328,13 @@ void Trials::judge(DonorIndex index, DonorTrial& trial, Instant now) {
   const Laps::Tally& witness = trial.of_witness.tally();
   // A witness that carried less than the donor was offered may have lived on a shaper's burst.
   trial.outrun += witness.good() ? int{witness.quick > trial.own.tally().laps()} : -int{witness.laps() != 0};
-  if (was_slow || trial.outrun >= kFailuresToBeSlow) return convict(index, Ailment::slow, now);
-  if (++trial.failures >= kFailuresOfMany || trial.outrun <= -kFailuresToAil) return acquit(index, now);
+  // One that has too much work gets less while it is late. Moving its copies would only add to that work.
+  trial.behind += int{donors_[index].busy};
+  const bool is_overloaded = kRoundsForEachBehind * trial.behind > trial.failures;
+  if (was_slow || trial.outrun >= (is_overloaded ? kFailuresOfStarved : kFailuresToBeSlow))
+    return convict(index, Ailment::slow, now);
+  const int most_failures = kFailuresOfMany + (is_overloaded && view_[index].late ? kFailuresOfStarved : 0);
+  if (++trial.failures >= most_failures || trial.outrun <= -kFailuresToAil) return acquit(index, now);
   if (trial.outrun >= kFailuresToAil && !donors_[index].busy) call_late(index, now);
   begin_round(index, now);
 }

@@ -1,5 +1,6 @@
 // How much a host sends to find out how its donors are, and how soon it knows.
 #include "host/fleet/test_fleet.h"
+#include "host/paging/fetching/copy_choice.h"
 
 namespace farfence::host {
 namespace {
@@ -31,6 +32,18 @@ class WatchTest : public TestFleet<40> {
           return std::ranges::none_of(dead, [&](DonorIndex donor) { return fleet_.view()[donor].up(); });
         },
         5s);
+    return now_ - death;
+  }
+  // Returns how long it takes until writes go around the first, or a second.
+  Duration time_to_go_around(bool was_busy, size_t dead) {
+    put_copies_everywhere();
+    requests_in(3s, [&] {
+      if (was_busy) fleet_.note_work(0);
+    });
+    for (size_t donor = 0; donor < dead; ++donor) donors_[donor].alive = false;
+    const Instant death = now_;
+    fleet_.note_late(0);
+    run_until([&] { return !fleet_.view()[0].sound(); }, 1s);
     return now_ - death;
   }
   void answer_every_read_late() {
@@ -80,6 +93,61 @@ TEST_F(WatchTest, ADonorThatServesReadsIsSilentOnlyIfNoHeartbeatPassesForASecond
   };
   EXPECT_FALSE(run_until(is_silent, 1s));
   EXPECT_TRUE(run_until(is_silent, 300ms));
+}
+
+TEST_F(WatchTest, WritesSoonGoAroundABusyDonorThatStopsAndComeBackWithIt) {
+  EXPECT_LE(time_to_go_around(/*was_busy=*/true, /*dead=*/1), 12ms);
+  EXPECT_TRUE(fleet_.view()[0].keeps_copies());
+  donors_[0].alive = true;
+  EXPECT_TRUE(run_until([&] { return fleet_.view()[0].sound(); }, 15ms));
+}
+
+TEST_F(WatchTest, AnIdleDonorHasItsWholeTimeToAnswer) {
+  EXPECT_GE(time_to_go_around(/*was_busy=*/false, /*dead=*/1), 60ms);
+}
+
+TEST_F(WatchTest, SoHasABusyOneIfNoOtherAnswersEither) {
+  EXPECT_GE(time_to_go_around(/*was_busy=*/true, /*dead=*/40), 60ms);
+}
+
+TEST_F(WatchTest, ASlowReadIsHeldAgainstItsDonorOnlyIfNoneIsAnswered) {
+  for (int read = 0; read < 100; ++read, now_ += 100us) {
+    fleet_.note_slow(0, now_ - 100us, now_);
+    fleet_.note_page(0, /*was_needed=*/true);
+    fleet_.note_slow(1, now_ - 100us, now_);
+  }
+  EXPECT_EQ(fleet_.reluctance_to_read(0), 0);
+  EXPECT_NE(fleet_.reluctance_to_read(1), 0);
+}
+
+TEST_F(WatchTest, ASecondReadFollowsTheUsualTimeOfAReadAndNotItsStalls) {
+  for (int read = 0; read < 1000; ++read)
+    fleet_.time_read(0, now_, now_ + (read % 10 == 0 ? 3ms : 30us), true);
+  EXPECT_GT(fleet_.second_read_after(0), 60us);
+  EXPECT_LT(fleet_.second_read_after(0), 150us);
+}
+
+TEST_F(WatchTest, EarlyReadsAreAtMostOneInSixAndLeaveTheOthersTheirTurns) {
+  int repeats = 0;
+  for (int read = 0; read < 6000; ++read) {
+    const bool repeated = fleet_.may_read_again(read % 40, Repeat::early, now_);
+    repeats += int{repeated};
+    fleet_.note_page(0, /*was_needed=*/true);
+    if (repeated) fleet_.note_page(0, /*was_needed=*/false);
+  }
+  EXPECT_NEAR(repeats, 1000 + 64, 5);
+  EXPECT_TRUE(fleet_.may_read_again(0, Repeat::timely, now_));
+}
+
+TEST_F(WatchTest, AReadThatALaterOneHasOvertakenIsRepeatedWhateverTheLimits) {
+  const Copies order{{.ref = {.donor = 0}}, {.ref = {.donor = 1}}};
+  const Instant asked = now_ - 5ms;
+  while (copy_to_ask_again(order, 0, asked, asked, fleet_, now_) != nullptr) continue;
+  fleet_.time_read(0, asked - 1ms, now_, /*asked_once=*/true);
+  fleet_.time_read(0, asked + 1ms, now_, /*asked_once=*/false);
+  EXPECT_EQ(copy_to_ask_again(order, 0, asked, asked, fleet_, now_), nullptr);
+  fleet_.time_read(0, asked + 1ms, now_, /*asked_once=*/true);
+  EXPECT_EQ(copy_to_ask_again(order, 0, asked, asked, fleet_, now_), &order[1]);
 }
 
 TEST_F(WatchTest, AHostThatWasCutOffSendsLittleAndIsSoonBack) {

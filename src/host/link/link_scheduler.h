@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/spinning_mutex.h"
+#include "host/link/donor_window.h"
 #include "host/link/weighted_queue.h"
 #include "host/state/records.h"
 
@@ -96,7 +97,10 @@ class LinkScheduler {
   // How many pages a flow may have unanswered. The pace alone would fill any queue in front of a link that is
   // slower than it is said to be.
   [[nodiscard]] size_t most_in_flight(Duration least_round_trip) const;
-  // Those that have pages to move. Their windows count them.
+  DonorWindow& window(Direction direction, DonorIndex donor) {
+    return sides_[static_cast<size_t>(direction)].donors[donor].window;
+  }
+  // Those that have pages to move. Their shares count them.
   std::atomic<size_t>& busy_flows(Direction direction) {
     return sides_[static_cast<size_t>(direction)].busy_flows;
   }
@@ -107,6 +111,7 @@ class LinkScheduler {
     std::atomic<Instant> free_at{};
     std::atomic<Instant> misses_paid_at{};
     std::atomic<uint32_t> kib_per_second = 0;  // Zero until the donor has answered.
+    alignas(64) DonorWindow window;
   };
   struct Side {
     SpinningMutex mutex;  // For the queues.

@@ -3,9 +3,11 @@
 #include <absl/container/inlined_vector.h>
 
 #include <atomic>
+#include <optional>
 #include <vector>
 
 #include "crypto/page_seal.h"
+#include "host/link/donor_window.h"
 #include "host/link/outgoing.h"
 #include "host/paging/process.h"
 #include "host/paging/run_waits.h"
@@ -40,5 +42,14 @@ struct Lane {
   OpenedReply read;              // If it answers a read.
   std::vector<std::byte> reply;  // Otherwise.
 };
+
+// The lane's reply. Its request last left at `sent`, if that is known.
+inline DonorWindow::Reply bulk_reply(const Lane& lane, size_t pages, std::optional<Instant> sent,
+                                     bool was_repeated, Instant now) {
+  return {.pages = pages,
+          .took = std::max(now - sent.value_or(now), std::chrono::round<Duration>(lane.reply_times.on_link)),
+          .queued = std::chrono::round<Duration>(lane.reply_times.queued),
+          .is_exact = sent && !was_repeated};
+}
 
 }  // namespace farfence::host

@@ -28,8 +28,10 @@ Instant DonorNode::step(Instant now) { return node.dead ? kNever : donor_->tick(
 
 void DonorNode::receive(const Arrival& arrival, Instant now) {
   if (arrival.traffic == Traffic::bulk) return bulk_.add(arrival, now);
-  if (arrival.traffic == Traffic::control)
+  if (arrival.traffic == Traffic::control) {
+    donor_->set_busy(node.processor.has_backlog() || !bulk_.held.empty());
     return serve(request_in(arrival), arrival.traffic, now, control_.run(kDonorRead.message, now));
+  }
   const size_t readers = readers_in_use_.wanted(now);
   const size_t pages = wire::header_of(arrival.message).count;  // Of as many misses, if the run is hastened.
   readers_in_use_.add_request(kDonorRead.of(1), pages);

@@ -216,7 +216,8 @@ Json run(const std::string& change, const WorldOptions& options, Duration limit)
   world.run_for(options.settling);
   for (uint32_t death = 0; death < options.earlier_deaths; ++death) {
     world.kill(world.next_victim());
-    await(world, [&] { return world.repaired(); }, limit);
+    await(
+        world, [&] { return world.repaired(); }, limit);
   }
   world.grant_empty_copies();
   world.start_paging();
@@ -280,6 +281,7 @@ int main(int argc, char** argv) try {
   Duration limit = 1h;
   unsigned changes = 150;
   scale::Upset upset;
+  bool logs = false;
 
   CLI::App app(
       "A model of a large fleet in which one donor dies, or one joins, or many come and go, or which is "
@@ -312,10 +314,12 @@ int main(int argc, char** argv) try {
   app.add_option("--hosts-cores", options.hosts_cores, "Likewise");
   app.add_option("--donors-keep", upset.donors_keep, "For overload: the part of that which they keep")
       ->check(CLI::PositiveNumber);
+  app.add_option("--weak-donors", upset.weak_donors, "For overload: how many lose time. By default, all");
   app.add_option("--hosts-keep", upset.hosts_keep, "Likewise")->check(CLI::PositiveNumber);
   app.add_flag("--uneven", options.uneven, "Processes' sizes are log-normal, up to 7.5 groups");
   app.add_flag("--hasten", options.haste.on,
                "Page in long messages, but for the twentieth of each second that is timed");
+  app.add_flag("--logs", logs, "Print what the nodes log");
   app.add_flag("!--untold", options.told, "Nodes must find the rate of their links");
   app.add_flag("!--unpaced", options.paced, "No link scheduling and no credit");
   scale::add_quantity(app, "--stored", options.stored_bytes, parse_size, "On each donor [1.5TiB]");
@@ -328,7 +332,7 @@ int main(int argc, char** argv) try {
   scale::add_quantity(app, "--limit", limit, parse_duration, "Stop this long after the change [1h]");
   CLI11_PARSE(app, argc, argv);
 
-  spdlog::set_level(spdlog::level::warn);
+  spdlog::set_level(logs ? spdlog::level::info : spdlog::level::warn);
   if (change == "age") {
     scale::print(scale::age(options, changes, limit));
   } else if (change == "kill" || change == "join") {

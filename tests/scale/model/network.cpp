@@ -71,14 +71,16 @@ void Network::deliver(Packet& packet, Instant now) {
   const uint32_t peer = packet.from->node.number;
   const Instant arrived = std::min(packet.arrived, now);
   const Duration on_the_way = arrived - packet.stamp;
+  Duration queued{};
   if (packet.traffic == Traffic::bulk && packet.request_took) {
-    node.gauge.on_reply_received(node.transits[peer], peer, on_the_way, packet.size, arrived);
+    queued = node.gauge.on_reply_received(node.transits[peer], peer, on_the_way, packet.size, arrived);
   } else if (packet.traffic == Traffic::bulk) {
     node.gauge.on_request_received(node.path_rates[peer], peer, packet.echo, packet.size, arrived);
   }
   node.processor.spend(kCrowdedMessage.of(packet.size / kPageBytes), now);
   packet.to->receive(
-      {*packet.from, packet.traffic, pad(packet.head, packet.size), packet.head, on_the_way, arrived}, now);
+      {*packet.from, packet.traffic, pad(packet.head, packet.size), packet.head, on_the_way, queued, arrived},
+      now);
 }
 
 }  // namespace farfence::scale

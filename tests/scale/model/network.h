@@ -37,7 +37,8 @@ struct Arrival {
   Bytes message;  // Its pages are rubbish.
   Bytes head;     // Without them.
   Duration on_the_way;
-  Instant at;  // It may have waited for the processor since.
+  Duration queued;  // Of a bulk reply.
+  Instant at;       // It may have waited for the processor since.
 };
 
 // What was sent, by everyone, of one kind of message.

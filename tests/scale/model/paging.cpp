@@ -92,6 +92,12 @@ void Flow::receive(const Arrival& arrival, Instant now) {
   } else {
     host_.fleet.note_page(donor, number >= first_id_ && requests_[number - first_id_].due != kNever);
   }
+  if (arrival.traffic == Traffic::bulk) {
+    const Request* asked = number < first_id_ ? nullptr : &requests_[number - first_id_];
+    const Duration took = std::max(asked != nullptr ? now - asked->asked_at : Duration{}, arrival.on_the_way);
+    on_reply(donor, {header.count, took, arrival.queued, asked != nullptr && asked->asked_at == asked->began},
+             now);
+  }
   if (number < first_id_) return;
   Request& request = requests_[number - first_id_];
   const wire::PageItem& item = *reader.take<wire::PageItem>();
@@ -112,7 +118,9 @@ Scan::Scan(HostNode& host, Process& process, Direction direction, Paging& paging
     : Flow(host, paging, dice),
       process_(process),
       direction_(direction),
-      next_page_(dice_.below(process.extents() * kExtentPages)) {}
+      next_page_(dice_.below(process.extents() * kExtentPages)) {
+  share_.set_busy(true);
+}
 
 size_t Scan::pages_per_message(Instant now) const {
   return paging_.haste.joins_messages(now) ? wire::kMaxPagesPerMessage
@@ -122,9 +130,23 @@ size_t Scan::pages_per_message(Instant now) const {
 bool Scan::has_room() const {
   const uint64_t lead = direction_ == Direction::in ? kOutboxPages : 0;
   if (partner_ != nullptr && pages_done_ + in_flight_ >= partner_->pages_done_ + lead) return false;
-  if (direction_ == Direction::out) return in_flight_ < write_window_.pages();
-  const size_t most = host_.link.most_in_flight(least_round_trip_);
-  return in_flight_ < (most == SIZE_MAX ? kUnpacedReadAhead : most);
+  return share_.has_room();
+}
+
+Duration Scan::delay_of(host::DonorIndex donor, Instant now) const {
+  return std::max(host_.fleet.round_trip(donor), share_.delay(donor, now));
+}
+
+// By the narrowest window among its donors.
+size_t Scan::share_at(Page page, Instant now) {
+  size_t share = SIZE_MAX;
+  for (const Copy& copy : process_.map().read_order(extent_of(page))) {
+    if (!process_.map().view()[copy.donor()].up()) continue;
+    const size_t most = host_.link.most_in_flight(host_.fleet.least_round_trip(copy.donor()));
+    share_.set_most(direction_ == Direction::out ? most / 2 : most == SIZE_MAX ? kUnpacedReadAhead : most);
+    share = std::min(share, share_.pages(copy.donor(), now));
+  }
+  return std::min(share, kOutboxPages);
 }
 
 bool Scan::has_turn(Instant now) {
@@ -137,10 +159,13 @@ Instant Scan::step(Instant now) {
     const size_t turn = direction_ == Direction::in
                             ? host_.link.plan_turn(turn_, kQueuedPages, host::Rank::batch, now)
                             : pages_per_message(now);
-    const auto count = std::min<uint32_t>(turn, kExtentPages - next_page_ % kExtentPages);
+    const size_t share = share_at(next_page_, now);
+    const auto count = std::min<uint32_t>(std::min(turn, share), kExtentPages - next_page_ % kExtentPages);
     host_.bulk_workers.run(kHostScan.of(count), now);
     in_flight_ += count;
-    send_request(begin(process_, {next_page_, count}, now), now);
+    Request& request = begin(process_, {next_page_, count}, now);
+    share_.use(request.parts = uint64_t{count} * host::FlowShare::part_of_one_in(share));
+    send_request(request, now);
     next_page_ = (next_page_ + count) % (process_.extents() * kExtentPages);
   }
   return has_room() ? std::min(next_turn(), first_due_) : first_due_;
@@ -148,21 +173,23 @@ Instant Scan::step(Instant now) {
 
 Instant Scan::repeat_overdue(Instant now) {
   Instant first = kNever;
-  bool timed_out = false;
   for (Request& request : requests_) {
     if (now >= request.due && has_turn(now)) {
-      timed_out |= !request.asked.empty();
+      for (const Copy& copy : request.asked) {
+        if (direction_ == Direction::out && !contains(request.answered, copy))
+          share_.on_timeout(copy.donor(), request.asked_at, now);
+      }
       suspect_silent(request, &host::Fleet::note_overdue);
       send_request(request, now);
     }
     first = std::min(first, request.due);
   }
-  if (timed_out) write_window_.on_timeout();
   return first > now ? first : next_turn();
 }
 
 void Scan::send_request(Request& request, Instant now) {
   request.asked.clear();
+  request.asked_at = now;
   direction_ == Direction::in ? send_read(request, now) : send_write(request, now);
   first_due_ = std::min(first_due_, request.due);
 }
@@ -179,8 +206,7 @@ void Scan::send_read(Request& request, Instant now) {
   ask(request, copy, wire::Kind::read, Traffic::bulk,
       per_reply < request.pages.count ? std::optional(pace) : std::nullopt);
   request.due = now + host_.link.time_to_stream(request.pages.count - per_reply, now) +
-                host::abandon_read_ahead_after(host_.fleet.round_trip(donor));
-  least_round_trip_ = host_.fleet.least_round_trip(donor);
+                host::abandon_read_ahead_after(delay_of(donor, now));
   host_.link.book(turn_, {direction_, host::Rank::batch, request.pages.count, {&donor, 1}, other.donor()},
                   now);
 }
@@ -192,8 +218,8 @@ void Scan::send_write(Request& request, Instant now) {
     if (contains(request.answered, copy)) continue;
     ask(request, copy, wire::Kind::write, Traffic::bulk);
     donors.push_back(copy.donor());
-    request.due = now + host::resend_write_after(host_.fleet.round_trip(copy.donor()));
-    write_window_.set_most(host_.link.most_in_flight(host_.fleet.least_round_trip(copy.donor())) / 2);
+    request.due = std::max(
+        request.due, now + host::resend_write_again_after(now - request.began, delay_of(copy.donor(), now)));
   }
   if (!donors.empty())
     return host_.link.book(turn_, {direction_, host::Rank::batch, request.pages.count, donors}, now);
@@ -217,10 +243,10 @@ void Scan::on_answer(Request& request, Instant now) {
     if (process_.map().has_changed()) process_.wake();
     paging_.pages_written += request.pages.count;
     paging_.longest_write = std::max(paging_.longest_write, now - request.began);
-    write_window_.on_reply(in_flight_, in_flight_ - request.pages.count, {}, now);
   }
   request.due = kNever;
   in_flight_ -= request.pages.count;
+  share_.release(request.parts);
   pages_done_ += request.pages.count;
   wake(next_turn());
   if (partner_ != nullptr) partner_->wake(partner_->next_turn());

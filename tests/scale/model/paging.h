@@ -6,7 +6,7 @@
 
 #include "base/dice.h"
 #include "base/histogram.h"
-#include "host/link/flow_window.h"
+#include "host/link/flow_share.h"
 #include "host/link/retries.h"
 #include "model/host_node.h"
 
@@ -46,6 +46,7 @@ class Flow : public Task, private Socket {
     host::DonorIndex first_donor = 0;
     Instant due{};  // kNever once it is done.
     uint32_t pages_streamed = 0;
+    uint64_t parts = 0;  // Of a scan's share.
     host::Copies asked;
     host::Copies answered;
   };
@@ -57,6 +58,8 @@ class Flow : public Task, private Socket {
            std::optional<wire::Pace> pace = {});
   void suspect_silent(const Request& request, void (host::Fleet::*report)(host::DonorIndex));
   void forget_done();
+  virtual void on_reply(host::DonorIndex /*donor*/, const host::DonorWindow::Reply& /*reply*/,
+                        Instant /*now*/) {}
   virtual void on_answer(Request& request, Instant now) = 0;
 
   HostNode& host_;
@@ -85,7 +88,12 @@ class Scan final : public Flow {
 
  private:
   Instant step(Instant now) override;
+  void on_reply(host::DonorIndex donor, const host::DonorWindow::Reply& reply, Instant now) override {
+    share_.on_reply(donor, reply, now);
+  }
   void on_answer(Request& request, Instant now) override;
+  [[nodiscard]] Duration delay_of(host::DonorIndex donor, Instant now) const;
+  size_t share_at(Page page, Instant now);
   [[nodiscard]] Instant next_turn() const { return std::max(turn_.earliest(), host_.bulk_workers.free_at()); }
   [[nodiscard]] size_t pages_per_message(Instant now) const;
   [[nodiscard]] bool has_room() const;
@@ -98,8 +106,7 @@ class Scan final : public Flow {
   Process& process_;
   host::Direction direction_;
   Page next_page_;
-  host::FlowWindow write_window_{host_.link, host::Direction::out};  // It is told of no queue.
-  Duration least_round_trip_{};
+  host::FlowShare share_{host_.link, direction_};
   size_t in_flight_ = 0;
   uint64_t pages_done_ = 0;
   Scan* partner_ = nullptr;

@@ -61,6 +61,7 @@ class Processor final : private Task {
   Processor(Timeline& timeline, uint64_t seed) : Task(timeline), phase_(scramble(seed) % kPeriod.count()) {}
 
   [[nodiscard]] bool is_limited() const { return cores != 0; }
+  [[nodiscard]] bool has_backlog() const { return waiting_.size() > 1; }
   [[nodiscard]] bool is_full() const { return waiting_.size() >= kMostWaiting; }
   // When a thread that reads its socket first may next do anything else.
   [[nodiscard]] Instant free_at() const { return waiting_.empty() ? free_at_ : free_at_ + 1ms; }

@@ -24,9 +24,15 @@ nlohmann::ordered_json recover_from(const std::string& kind, const Upset& upset,
   if (kind != "start") {
     world.run_for(kSpell);
     outcome["rate_before"] = rate_over(world, kSpell);
-    if (kind == "overload") world.ration_cores(upset.donors_keep, upset.hosts_keep);
+    if (kind == "overload") world.ration_cores(upset.donors_keep, upset.hosts_keep, upset.weak_donors);
     for (DonorNode& donor : world.donors) donor.node.dead = kind == "restart";
+    const uint64_t copies = world.copies_made();
+    world.paging = {};
     outcome["rate_during"] = rate_over(world, upset.lasts);
+    outcome["copies_during"] = world.copies_made() - copies;
+    outcome["pages_written_during"] = world.paging.pages_written;
+    outcome["longest_write_during"] = to_seconds(world.paging.longest_write);
+    outcome["donors_shunned_during"] = world.donors_shunned();
     world.ration_cores(1, 1);
     for (DonorNode& donor : world.donors) {
       if (donor.node.dead) donor.restart();

@@ -11,6 +11,7 @@ struct Upset {
   Duration lasts = 5s;
   // In an overload, of their processor time.
   double donors_keep = 0.1;
+  size_t weak_donors = SIZE_MAX;  // The others keep all.
   double hosts_keep = 0.1;
 };
 

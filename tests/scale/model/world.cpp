@@ -46,8 +46,9 @@ World::World(const WorldOptions& options, Duration hosts_start_over)
   if (options.processes != 0) start_processes();
 }
 
-void World::ration_cores(double of_donors, double of_hosts) {
-  for (DonorNode& donor : donors) donor.node.processor.cores = of_donors * options_.donors_cores;
+void World::ration_cores(double of_donors, double of_hosts, size_t most) {
+  for (DonorNode& donor : donors | std::views::take(std::min(most, donors.size())))
+    donor.node.processor.cores = of_donors * options_.donors_cores;
   for (HostNode& host : hosts) host.node.processor.cores = of_hosts * options_.hosts_cores;
 }
 

@@ -40,8 +40,8 @@ class World {
  public:
   explicit World(const WorldOptions& options, Duration hosts_start_over = kStartUp);
 
-  // Gives each node that part of its usual processor time.
-  void ration_cores(double of_donors, double of_hosts);
+  // Gives each node that part of its usual processor time. Of the donors, only the first `most`.
+  void ration_cores(double of_donors, double of_hosts, size_t most = SIZE_MAX);
   void start_paging();
   void run_for(Duration time) { network.timeline.run_for(time); }
   DonorNode& add_donor();

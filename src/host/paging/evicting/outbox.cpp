@@ -44,7 +44,7 @@ void Outbox::fill(uint32_t slot, Page page, Instant now) {
   context_.table.set_state(page, PageState::outbox);
   slots_[slot].page = page;
   slot_of_[page] = slot;
-  window_.set_busy(true);
+  share_.set_busy(true);
   context_.table.originals.may_have(page) ? post(uncompared_, slot, Slot::Stage::uncompared, now)
                                           : enqueue(slot, now);
 }
@@ -69,7 +69,7 @@ const std::byte* Outbox::contents(Page page) const {
 
 void Outbox::withdraw(Page page) {
   hand_back(slot_of_.extract(page).mapped());
-  window_.set_busy(!slot_of_.empty());
+  share_.set_busy(!slot_of_.empty());
 }
 
 void Outbox::free_frame(uint32_t slot) {
@@ -82,6 +82,7 @@ void Outbox::set_stage(uint32_t slot, Slot::Stage stage) {
   const Slot::Stage before = std::exchange(slots_[slot].stage, stage);
   slots_[slot].posting = ++last_posting_;
   in_flight_ += int{stage == Slot::Stage::sent} - int{before == Slot::Stage::sent};
+  share_.release(std::exchange(slots_[slot].part, 0));
   if (before == Slot::Stage::blocked) blocked_.erase(slot);
   if (stage == Slot::Stage::blocked) blocked_.insert(slot);
 }
@@ -96,9 +97,8 @@ bool Outbox::is_live(const Posting& posting) const { return slots_[posting.slot]
 Instant Outbox::next_turn() const { return uncompared_.empty() ? next_sending() : Instant{}; }
 
 Instant Outbox::next_sending() const {
-  return !queued_.empty() && in_flight_ < window_.pages()
-             ? context_.within(context_.run.write_cap, turn_.earliest())
-             : kNever;
+  return !queued_.empty() && share_.has_room() ? context_.within(context_.run.write_cap, turn_.earliest())
+                                               : kNever;
 }
 
 bool Outbox::stalled(Instant now) const {
@@ -179,7 +179,10 @@ Instant Outbox::review(Instant now) {
     bool goes_first = false;
     if (!overtaken(slots_[slot], unheard)) {
       if (!overdue) break;
-      for (const Copy& copy : unheard) context_.fleet.note_unanswered(copy.donor(), slots_[slot].sendings);
+      for (const Copy& copy : unheard) {
+        context_.fleet.note_unanswered(copy.donor(), slots_[slot].sendings);
+        share_.on_timeout(copy.donor(), slots_[slot].sent_at, now);
+      }
       if (!unheard.empty() && last_stall_.until != kNever)
         last_stall_ = {unheard.front().donor(), std::max(slots_[slot].sent_at, waiting_since_), kNever};
       goes_first = !std::exchange(timed_out, true);
@@ -191,7 +194,6 @@ Instant Outbox::review(Instant now) {
       queued_.pop_back();
     }
   }
-  if (timed_out) window_.on_timeout();
 
   if (sent_.empty()) next = kNever;
   if (in_flight_ != 0 && !stalled(now))
@@ -232,7 +234,6 @@ bool Outbox::is_stored(const Shipment::Comparison& comparison) const {
 void Outbox::on_reply(const Lane& lane, wire::Reader reader, Instant now) {
   const wire::Header& header = lane.header;
   if (!context_.hear(header, Direction::out)) return;
-  const size_t were_in_flight = in_flight_;
   const auto items = reader.take<wire::PageItem>(header.count);
   for (const wire::PageItem& item : items) {
     if (item.tag >= slots_.size()) continue;
@@ -242,6 +243,7 @@ void Outbox::on_reply(const Lane& lane, wire::Reader reader, Instant now) {
   for (const wire::PageItem& item : items) {
     if (item.tag < slots_.size()) slot_of_.prefetch(slots_[item.tag].page);
   }
+  time_reply(lane, items, now);
   for (const wire::PageItem& item : items) {
     if (item.tag >= slots_.size()) continue;
     Slot& slot = slots_[item.tag];
@@ -263,12 +265,38 @@ void Outbox::on_reply(const Lane& lane, wire::Reader reader, Instant now) {
         Instant& latest = acknowledged_up_to_[{copy->donor(), sent->socket}];
         latest = std::max(latest, sent->at);
       }
-      settle(item.tag);
+      const Copies missing = settle(item.tag);
+      if (slot.stage == Slot::Stage::sent) use_share(slot, share_at(missing, now));
     }
   }
-  window_.on_reply(
-      were_in_flight, in_flight_,
-      {std::chrono::round<Duration>(lane.reply_times.queued), context_.fleet.round_trip(header.id)}, now);
+}
+
+size_t Outbox::share_at(const Copies& targets, Instant now) const {
+  size_t share = SIZE_MAX;
+  for (const Copy& copy : targets) share = std::min(share, share_.pages(copy.donor(), now));
+  return share;
+}
+
+void Outbox::use_share(Slot& slot, size_t share) {
+  share_.release(std::exchange(slot.part, FlowShare::part_of_one_in(share)));
+  share_.use(slot.part);
+}
+
+// A donor that is later than its heartbeats explain is looked into, though nothing need be sent again.
+void Outbox::time_reply(const Lane& lane, std::span<const wire::PageItem> items, Instant now) {
+  const auto donor = static_cast<DonorIndex>(lane.header.id);
+  const auto awaited = std::ranges::find_if(items, [&](const wire::PageItem& item) {
+    return item.tag < slots_.size() && slots_[item.tag].version == item.version &&
+           slots_[item.tag].stage >= Slot::Stage::queued;
+  });
+  const Slot* const slot = awaited != items.end() ? &slots_[awaited->tag] : nullptr;
+  const bool is_timed = slot != nullptr && std::ranges::none_of(slot->sent, &Sending::put_off);
+  const DonorWindow::Reply reply =
+      bulk_reply(lane, items.size(), is_timed ? std::optional(slot->sent_at) : std::nullopt,
+                 is_timed && slot->resent, now);
+  if (reply.took - lane.reply_times.unread > resend_write_after(context_.fleet.round_trip(donor)))
+    context_.fleet.note_overdue(donor);
+  share_.on_reply(donor, reply, now);
 }
 
 }  // namespace farfence::host

@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "host/link/flow_window.h"
+#include "host/link/flow_share.h"
 #include "host/link/retries.h"
 #include "host/paging/context.h"
 #include "host/paging/evicting/shipment.h"
@@ -87,6 +87,7 @@ class Outbox {
     bool resent = false;
     bool shown = false;
     Page page = 0;
+    FlowShare::Part part = 0;   // While it is on its way.
     wire::Version version = 0;  // Zero until first sent.
     Instant first_sent_at = kNever;
     Instant sent_at{};
@@ -118,6 +119,7 @@ class Outbox {
     std::span<Shipment::Message> messages;
     const Sender* socket;
     Instant now;
+    size_t share;
     size_t longest;  // That the link allows.
     size_t most;     // That their pages allow.
   };
@@ -138,6 +140,10 @@ class Outbox {
   void claim_comparisons(Shipment& shipment);
   [[nodiscard]] bool is_stored(const Shipment::Comparison& comparison) const;
   void stop_reading(uint32_t slot);
+  // By the narrowest of their windows. A page is charged by those of the donors that it still waits for.
+  [[nodiscard]] size_t share_at(const Copies& targets, Instant now) const;
+  void use_share(Slot& slot, size_t share);
+  void time_reply(const Lane& lane, std::span<const wire::PageItem> items, Instant now);
   void enqueue(uint32_t slot, Instant now);
   std::deque<Posting>& queued_for(const Copies& copies);
   // Adds messages for the first page of the queue, and fills them with others. False if there is none.
@@ -162,7 +168,7 @@ class Outbox {
   // By the time of sending. Answers keep their order only on one socket.
   absl::flat_hash_map<std::pair<DonorIndex, const Sender*>, Instant> acknowledged_up_to_;
   size_t in_flight_ = 0;
-  FlowWindow window_{context_.link, Direction::out};
+  FlowShare share_{context_.link, Direction::out};
   uint64_t last_posting_ = 0;
   uint64_t map_revision_ = 0;
   LinkScheduler::Turn turn_;
@@ -170,7 +176,7 @@ class Outbox {
   Instant waiting_since_{};  // For any page in flight to be acknowledged.
   bool acknowledged_ = false;
   WriteStall last_stall_;
-  Duration round_trip_{};
+  Duration round_trip_{};  // Of the slowest donor of the last message, queues included.
 };
 
 }  // namespace farfence::host

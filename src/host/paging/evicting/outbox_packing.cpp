@@ -42,7 +42,6 @@ Shipment Outbox::claim(const Lane& lane, Instant now) {
   const size_t unpaced = context_.run.latency_class && queued_.size() > kPagesPerTurn
                              ? context_.link.pages_in(kLongestUnpacedTurn) / 2
                              : 0;
-  window_.review(in_flight_, now);
   const auto may_go_on = [&] {
     if (!shipment.items.empty() && shipment.items.size() < unpaced) return next_sending() != kNever;
     return next_sending() <= now && context_.link.has_come(turn_, rank, now);
@@ -85,16 +84,20 @@ bool Outbox::pack(Shipment& shipment, Rank rank, const Lane& lane, Instant now) 
   Duration least_round_trip = round_trip_ = {};
   absl::InlinedVector<DonorIndex, kMaxCopies> donors;
   for (const Copy& copy : targets) {
-    round_trip_ = std::max(round_trip_, context_.fleet.round_trip(copy.donor()));
+    round_trip_ =
+        std::max({round_trip_, context_.fleet.round_trip(copy.donor()), share_.delay(copy.donor(), now)});
     least_round_trip = std::max(least_round_trip, context_.fleet.least_round_trip(copy.donor()));
     Shipment::Message& message = shipment.messages.emplace_back();
     message.donor = copy.donor();
     message.address = context_.map.view()[copy.donor()].address;
     donors.push_back(copy.donor());
   }
-  const size_t longest = std::min(context_.link.pages_per_write(donors, now), window_.pages());
-  Packing packing{shipment, std::span(shipment.messages).last(donors.size()), &lane.sender, now, longest,
-                  longest};
+  // Each goes out twice.
+  share_.set_most(std::min(context_.link.most_in_flight(least_round_trip) / 2, kLargestWindow));
+  const size_t share = share_at(targets, now);
+  const size_t longest = std::min(context_.link.pages_per_write(donors, now), share);
+  Packing packing{
+      shipment, std::span(shipment.messages).last(donors.size()), &lane.sender, now, share, longest, longest};
   add_to(packing, oldest, targets);
 
   const auto& items = packing.messages.front().items;
@@ -105,8 +108,6 @@ bool Outbox::pack(Shipment& shipment, Rank rank, const Lane& lane, Instant now) 
   }
 
   context_.link.book(turn_, {Direction::out, rank, items.size(), donors}, now);
-  // Each goes out twice.
-  window_.set_most(std::min(context_.link.most_in_flight(least_round_trip) / 2, kLargestWindow));
   return true;
 }
 
@@ -158,6 +159,7 @@ void Outbox::note_sending(uint32_t index, const Copies& targets, const Packing& 
   slot.sendings.add(now);
   post(sent_, index, Slot::Stage::sent,
        now + resend_write_again_after(now - slot.first_sent_at, round_trip_));
+  use_share(slot, packing.share);
 }
 
 }  // namespace farfence::host

@@ -6,6 +6,7 @@
 #include <optional>
 #include <ranges>
 
+#include "host/link/flow_share.h"
 #include "host/paging/lane.h"
 #include "host/state/records.h"
 
@@ -21,12 +22,15 @@ struct Flight {
   bool overtaken = false;
   absl::InlinedVector<Page, wire::kMaxPagesPerMessage> pages;
   size_t unanswered = 0;
+  FlowShare::Part part = 0;  // Of each page.
 };
 
-// The flights that are not wholly answered, in the order of their sending.
+// The flights that are not wholly answered, in the order of their sending. Their pages use up the share.
 class Flights {
  public:
   using Number = uint16_t;
+
+  explicit Flights(FlowShare& share) : share_(share) {}
 
   // The id of a read: the donor, then the flight's number, and a flag that no other read has.
   static constexpr uint64_t id_of(DonorIndex donor, Number flight) {
@@ -39,19 +43,19 @@ class Flights {
   // Returns the flight's number. It must have pages.
   Number add(Flight flight) {
     flight.unanswered = flight.pages.size();
-    pages_ += flight.unanswered;
+    share_.use(flight.unanswered * flight.part);
     flights_.emplace_back(std::move(flight));
     return first_number_ + flights_.size() - 1;
   }
 
   // Counts one reply, and removes the flight if that completes it. So does a refusal, which has no items.
   std::optional<Flight> answer(Number number, std::span<const OpenedReply::Item> items) {
+    if (find(number) == nullptr) return std::nullopt;
     const Number index = number - first_number_;
-    if (index >= flights_.size() || !flights_[index]) return std::nullopt;
     Flight& flight = *flights_[index];
     if (!items.empty() && items.size() < flight.unanswered) {
       flight.unanswered -= items.size();
-      pages_ -= items.size();
+      share_.release(items.size() * flight.part);
       flight.overtaken = items.back().tag == flight.pages.back();
       if (flight.overtaken) overtake_those_before(index);
       return std::nullopt;
@@ -61,7 +65,10 @@ class Flights {
   }
 
   [[nodiscard]] bool numbers_left() const { return flights_.size() < UINT16_MAX / 2; }
-  [[nodiscard]] size_t pages() const { return pages_; }
+  [[nodiscard]] const Flight* find(Number number) const {
+    const Number index = number - first_number_;
+    return index < flights_.size() && flights_[index] ? &*flights_[index] : nullptr;
+  }
   [[nodiscard]] const Flight* oldest() const { return flights_.empty() ? nullptr : &*flights_.front(); }
   std::optional<Flight> remove_oldest() { return flights_.empty() ? std::nullopt : remove_at(0); }
 
@@ -85,14 +92,14 @@ class Flights {
 
   std::optional<Flight> remove_at(size_t index) {
     std::optional<Flight> flight = std::exchange(flights_[index], std::nullopt);
-    pages_ -= flight->unanswered;
+    share_.release(flight->unanswered * flight->part);
     for (; !flights_.empty() && !flights_.front(); ++first_number_) flights_.pop_front();
     return flight;
   }
 
+  FlowShare& share_;
   std::deque<std::optional<Flight>> flights_;  // The first is never empty.
   Number first_number_ = 0;
-  size_t pages_ = 0;
 };
 
 }  // namespace farfence::host

@@ -20,16 +20,16 @@ void ReadAheadQueue::abandon_all() {
 }
 
 Instant ReadAheadQueue::next_turn() const {
-  const bool has_room = flights_.pages() < window_.pages() && flights_.numbers_left();
+  const bool has_room = share_.has_room() && flights_.numbers_left();
   return !queued_.empty() && has_room ? context_.within(context_.run.fetch_cap, turn_.earliest()) : kNever;
 }
 
 void ReadAheadQueue::take_turn(Lane& lane, Instant now) {
   if (!context_.link.has_come(turn_, rank(), now)) return;
   note_if_busy();
-  window_.review(flights_.pages(), now);
-  const size_t turn = std::min(context_.link.plan_turn(turn_, queued_.size(), rank(), now), window_.pages());
-  for (size_t asked = 0; asked < turn && !queued_.empty();) asked += ask_next(turn - asked, lane, now);
+  const size_t turn = context_.link.plan_turn(turn_, queued_.size(), rank(), now);
+  for (size_t asked = 0; asked < turn && !queued_.empty() && share_.has_room();)
+    asked += ask_next(turn - asked, lane, now);
   ++turns_;
   last_turn_ = now;
 }
@@ -40,7 +40,7 @@ void ReadAheadQueue::begin_batch(Lane& lane, Instant now) {
   constexpr size_t kMostTurns = 3;
   if (context_.link.urgent_reads_about(now)) return;
   const bool is_short = queued_.size() <= kMostTurns * context_.link.pages_per_short_turn(now);
-  if (queued_.empty() || (!is_short && flights_.pages() != 0)) return;
+  if (queued_.empty() || (!is_short && flights_.oldest() != nullptr)) return;
   lane.began_batch_at.store(now, std::memory_order_relaxed);
   holds_up_scan_ = is_short;
   for (size_t turns = is_short ? kMostTurns : 1; turns > 0 && next_turn() <= now; --turns)
@@ -68,7 +68,13 @@ size_t ReadAheadQueue::ask_next(size_t most, Lane& lane, Instant now) {
     }
     const Copy& copy = choose_copies(order, now).first;
     if (!items_.empty() && flight.donor != copy.donor()) break;
-    flight.donor = copy.donor();
+    if (items_.empty()) {
+      flight.donor = copy.donor();
+      share_.set_most(context_.link.most_in_flight(context_.fleet.least_round_trip(flight.donor)));
+      const size_t share = share_.pages(flight.donor, now);
+      flight.part = FlowShare::part_of_one_in(share);
+      most = std::min(most, share);
+    }
     flight.pages.push_back(page);
     items_.push_back({.copy = copy.id(),
                       .version = context_.table.version(page),
@@ -79,7 +85,6 @@ size_t ReadAheadQueue::ask_next(size_t most, Lane& lane, Instant now) {
   const DonorIndex next = order.empty() ? flight.donor : choose_copies(order, now).second.donor();
   context_.book(context_.run.fetch_cap, items_.size(), now);
   context_.link.book(turn_, {Direction::in, rank(), items_.size(), {&flight.donor, 1}, next}, now);
-  window_.set_most(context_.link.most_in_flight(context_.fleet.least_round_trip(flight.donor)));
   send(std::move(flight), lane, now);
   return items_.size();
 }
@@ -88,7 +93,7 @@ void ReadAheadQueue::send(Flight flight, Lane& lane, Instant now) {
   const DonorIndex donor = flight.donor;
   const size_t per_reply = std::min(context_.link.pages_per_message(Direction::in, now), items_.size());
   flight.ends_at = now + context_.link.time_to_stream(items_.size() - per_reply, now);
-  flight.due = flight.ends_at + abandon_read_ahead_after(context_.fleet.round_trip(donor));
+  flight.due = flight.ends_at + abandon_read_ahead_after(delay_of(donor, now));
   for (const Instant overdue = overdue_at(flight); const Page page : flight.pages)
     loads_.on_asked(page, donor, overdue);
   const wire::Header header{.kind = wire::Kind::read,
@@ -107,16 +112,24 @@ void ReadAheadQueue::send(Flight flight, Lane& lane, Instant now) {
 }
 
 void ReadAheadQueue::on_reply(const Lane& lane, Instant now) {
-  const size_t were_in_flight = flights_.pages();
   for (const wire::PageItem& item : lane.read.items) turn_.refund(item.omitted_blocks * wire::kBlockBytes);
-  const std::optional<Flights::Number> number = Flights::number_in(lane.header.id);
-  if (const std::optional<Flight> flight =
-          number ? flights_.answer(*number, lane.read.items) : std::nullopt) {
+  const Flights::Number number = Flights::number_in(lane.header.id).value_or(0);
+  const Flight* const answered = flights_.find(number);
+  if (const auto donor = static_cast<DonorIndex>(lane.header.id); donor < context_.addresses.size()) {
+    const DonorWindow::Reply reply = bulk_reply(
+        lane, lane.read.items.size(), answered != nullptr ? std::optional(answered->ends_at) : std::nullopt,
+        /*was_repeated=*/false, now);
+    if (reply.took - lane.reply_times.unread > abandon_read_ahead_after(context_.fleet.round_trip(donor)))
+      context_.fleet.note_overdue(donor);
+    share_.on_reply(donor, reply, now);
+  }
+  if (const std::optional<Flight> flight = flights_.answer(number, lane.read.items)) {
     for (const Page page : flight->pages) loads_.abandon(page);  // The donor did not supply these.
   }
-  // No allowance for a late donor, since reads can go to another copy.
-  window_.on_reply(were_in_flight, flights_.pages(),
-                   {.queued = std::chrono::round<Duration>(lane.reply_times.queued)}, now);
+}
+
+Duration ReadAheadQueue::delay_of(DonorIndex donor, Instant now) const {
+  return std::max(context_.fleet.round_trip(donor), share_.delay(donor, now));
 }
 
 Instant ReadAheadQueue::overdue_at(const Flight& flight) const {

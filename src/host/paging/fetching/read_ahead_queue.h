@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include "host/link/flow_window.h"
 #include "host/paging/context.h"
 #include "host/paging/fetching/flights.h"
 
@@ -59,17 +58,18 @@ class ReadAheadQueue {
 
  private:
   [[nodiscard]] Rank rank() const { return rank_of(context_.run.latency_class, false); }
+  [[nodiscard]] Duration delay_of(DonorIndex donor, Instant now) const;
   [[nodiscard]] Instant overdue_at(const Flight& flight) const;
   [[nodiscard]] std::pair<const Copy&, const Copy&> choose_copies(const Copies& order, Instant now) const;
   size_t ask_next(size_t most, Lane& lane, Instant now);
   void send(Flight flight, Lane& lane, Instant now);
-  void note_if_busy() { window_.set_busy(!queued_.empty() || flights_.pages() != 0); }
+  void note_if_busy() { share_.set_busy(!queued_.empty() || flights_.oldest() != nullptr); }
 
   Context& context_;
   Loads& loads_;
   std::deque<Page> queued_;
-  Flights flights_;
-  FlowWindow window_{context_.link, Direction::in};
+  FlowShare share_{context_.link, Direction::in};
+  Flights flights_{share_};
   std::vector<wire::PageItem> items_;  // Of the request that is being made.
   LinkScheduler::Turn turn_;
   Instant last_turn_{};
