@@ -51,9 +51,9 @@ void DonorWatch::note_late(DonorIndex donor) {
   state_.wake();
 }
 
-void DonorWatch::note_slow(DonorIndex donor, Instant asked, Instant now) {
+void DonorWatch::note_slow(DonorIndex donor, Instant now) {
   Instant since = kNever;
-  if (!signals_[donor].slow_since.compare_exchange_strong(since, asked) &&
+  if (!signals_[donor].slow_since.compare_exchange_strong(since, now) &&
       now - since >= hedge_after({}, round_trip(donor)))
     note_late(donor);
 }

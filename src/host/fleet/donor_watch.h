@@ -27,7 +27,7 @@ class DonorWatch final : private Trials::Surroundings {
   // These take no lock. Fleet describes them.
   void suspect(DonorIndex donor);
   void note_late(DonorIndex donor);
-  void note_slow(DonorIndex donor, Instant asked, Instant now);
+  void note_slow(DonorIndex donor, Instant now);
   void note_overdue(DonorIndex donor) {
     trials_.note_overdue(donor);
     note_late(donor);
@@ -109,7 +109,7 @@ class DonorWatch final : private Trials::Surroundings {
     std::atomic<bool> replied = false;  // To a read or write, since it was last suspected or asked.
     std::atomic<Duration> round_trip{};
     std::atomic<Duration> least_round_trip{};
-    std::atomic<Instant> slow_since = kNever;  // It has answered no read since one was asked then.
+    std::atomic<Instant> slow_since = kNever;  // It has answered no read since one was slow then.
     alignas(64) ReadTimes read_times;
     alignas(64) std::atomic<uint64_t> answers = 0;
   };

@@ -87,10 +87,8 @@ void Fleet::note_page(DonorIndex donor, bool was_needed) { watch.note_page(donor
 void Fleet::time_read(DonorIndex donor, Instant asked, Instant arrived, bool asked_once) {
   watch.read_times(donor).add(asked, arrived, asked_once);
 }
-Duration Fleet::second_read_after(DonorIndex donor) const {
-  return std::min(watch.read_times(donor).unusual(), hedge_after({}, round_trip(donor)));
-}
-void Fleet::note_slow(DonorIndex donor, Instant asked, Instant now) { watch.note_slow(donor, asked, now); }
+Duration Fleet::second_read_after(DonorIndex donor) const { return watch.read_times(donor).unusual(); }
+void Fleet::note_slow(DonorIndex donor, Instant now) { watch.note_slow(donor, now); }
 bool Fleet::has_overtaken(DonorIndex donor, Instant asked) const {
   return watch.read_times(donor).has_overtaken(asked);
 }

@@ -101,7 +101,7 @@ class Fleet {
   // When a service's read of this donor is worth a second, of another copy.
   [[nodiscard]] Duration second_read_after(DonorIndex donor) const;
   // One has taken that long. It is late only if it goes on answering none.
-  void note_slow(DonorIndex donor, Instant asked, Instant now);
+  void note_slow(DonorIndex donor, Instant now);
   // It has answered a service's read that was asked after then.
   [[nodiscard]] bool has_overtaken(DonorIndex donor, Instant asked) const;
   // Whether it may be asked for a page that is on its way, perhaps from another donor. A yes is counted.

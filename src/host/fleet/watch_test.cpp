@@ -112,9 +112,9 @@ TEST_F(WatchTest, SoHasABusyOneIfNoOtherAnswersEither) {
 
 TEST_F(WatchTest, ASlowReadIsHeldAgainstItsDonorOnlyIfNoneIsAnswered) {
   for (int read = 0; read < 100; ++read, now_ += 100us) {
-    fleet_.note_slow(0, now_ - 100us, now_);
+    fleet_.note_slow(0, now_);
     fleet_.note_page(0, /*was_needed=*/true);
-    fleet_.note_slow(1, now_ - 100us, now_);
+    fleet_.note_slow(1, now_);
   }
   EXPECT_EQ(fleet_.reluctance_to_read(0), 0);
   EXPECT_NE(fleet_.reluctance_to_read(1), 0);
@@ -143,10 +143,10 @@ TEST_F(WatchTest, AReadThatALaterOneHasOvertakenIsRepeatedWhateverTheLimits) {
   const Copies order{{.ref = {.donor = 0}}, {.ref = {.donor = 1}}};
   const Instant asked = now_ - 5ms;
   while (copy_to_ask_again(order, 0, asked, asked, fleet_, now_) != nullptr) continue;
-  fleet_.time_read(0, asked - 1ms, now_, /*asked_once=*/true);
-  fleet_.time_read(0, asked + 1ms, now_, /*asked_once=*/false);
+  fleet_.time_read(0, asked - 1ms, asked - 900us, /*asked_once=*/true);
+  fleet_.time_read(0, asked + 1ms, asked + 1100us, /*asked_once=*/false);
   EXPECT_EQ(copy_to_ask_again(order, 0, asked, asked, fleet_, now_), nullptr);
-  fleet_.time_read(0, asked + 1ms, now_, /*asked_once=*/true);
+  fleet_.time_read(0, asked + 1ms, asked + 1100us, /*asked_once=*/true);
   EXPECT_EQ(copy_to_ask_again(order, 0, asked, asked, fleet_, now_), &order[1]);
 }
 

@@ -17,12 +17,13 @@ class ReadTimes {
   // Whether it has answered a read that was asked after this. An earlier one is then lost, and in no queue.
   [[nodiscard]] bool has_overtaken(Instant asked) const { return answered_up_to_.load(kRelaxed) > asked; }
 
-  // If another donor was asked too, either may have answered.
+  // If it was repeated, or slow enough for another copy to be asked early, either donor may have answered.
   void add(Instant asked, Instant arrived, bool asked_once) {
     const Duration median = median_.load(kRelaxed);
     const Duration step = median / kSamplesToFollow;
     median_.store(std::max(arrived - asked > median ? median + step : median - step, kLeast), kRelaxed);
-    if (asked_once && !has_overtaken(asked)) answered_up_to_.store(asked, kRelaxed);
+    if (asked_once && arrived - asked < unusual() && !has_overtaken(asked))
+      answered_up_to_.store(asked, kRelaxed);
   }
 
  private:

@@ -4,10 +4,11 @@
 
 namespace farfence::host {
 
-CopyRef Routes::first_to_read(Extent extent) const {
+std::array<CopyRef, 2> Routes::best_to_read(Extent extent) const {
   const CopyRef first = std::atomic_ref(route(extent).best[0]);
   const CopyRef second = std::atomic_ref(route(extent).best[1]);
-  return fleet_.reluctance_to_read(second.donor) < fleet_.reluctance_to_read(first.donor) ? second : first;
+  const int lead = fleet_.reluctance_to_read(second.donor) - fleet_.reluctance_to_read(first.donor);
+  return {lead < 0 ? second : first, lead > 0 ? first : second};
 }
 
 void Routes::publish(Extent extent, CopyRef first, CopyRef second) {

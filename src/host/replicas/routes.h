@@ -17,7 +17,9 @@ class Routes {
   // It changes only while the gate is closed.
   [[nodiscard]] bool committed(Extent extent) const { return route(extent).committed; }
   // The copy that is likeliest to answer, or a zero id. It may be outdated.
-  [[nodiscard]] CopyRef first_to_read(Extent extent) const;
+  [[nodiscard]] CopyRef first_to_read(Extent extent) const { return best_to_read(extent)[0]; }
+  // That, and another that is as likely to. If there is no such other, both are the same.
+  [[nodiscard]] std::array<CopyRef, 2> best_to_read(Extent extent) const;
   void anticipate(Extent extent) const { __builtin_prefetch(&route(extent)); }
 
   void set_committed(Extent extent, bool committed) { route(extent).committed = committed; }

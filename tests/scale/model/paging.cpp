@@ -270,7 +270,8 @@ Instant Faults::step(Instant now) {
   Instant due = next_arrival_;
   for (Request& request : requests_) {
     if (now >= request.due) hedge(request, now);
-    due = std::min(due, request.due);
+    if (now >= request.early_at) ask_early(request, now);
+    due = std::min({due, request.due, request.early_at});
   }
   return due;
 }
@@ -279,17 +280,15 @@ void Faults::hedge(Request& request, Instant now) {
   const host::ExtentMap& map = request.process->map();
   const Extent extent = extent_of(request.pages.first);
   Copy copy{.ref = map.routes().first_to_read(extent)};
-  const bool is_first = request.asked.empty();
-  if (is_first) {
+  if (request.asked.empty()) {
     request.first_donor = copy.donor();
+    request.early_at = now + host_.fleet.second_read_after(copy.donor());
   } else {
+    request.early_at = kNever;
+    host_.fleet.note_late(request.asked[0].donor());
     const host::Copies order = map.read_order(extent);
-    const host::DonorIndex donor = request.asked[0].donor();
-    const bool is_early = now - request.began < host::hedge_after({}, host_.fleet.round_trip(donor));
-    if (!is_early) suspect_silent(request, &host::Fleet::note_late);
-    const Copy* next =
-        is_early ? host::copy_to_ask_early(order, donor, request.began, map.view(), host_.fleet, now)
-                 : host::copy_to_ask_again(order, donor, request.began, request.asked_at, host_.fleet, now);
+    const Copy* next = host::copy_to_ask_again(order, request.asked[0].donor(), request.began,
+                                               request.asked_at, host_.fleet, now);
     request.due = now + host::hedge_after(now - request.began, {});
     if (next == nullptr) return;
     copy = *next;
@@ -297,13 +296,18 @@ void Faults::hedge(Request& request, Instant now) {
   request.asked_at = now;
   request.asked.clear();
   ask(request, copy, wire::Kind::read, Traffic::urgent);
-  request.due =
-      now + (is_first ? host_.fleet.second_read_after(copy.donor())
-                      : host::hedge_after(now - request.began, host_.fleet.round_trip(copy.donor())));
+  request.due = now + host::hedge_after(now - request.began, host_.fleet.round_trip(copy.donor()));
+}
+
+void Faults::ask_early(Request& request, Instant now) {
+  request.early_at = kNever;
+  const auto copy = host::copy_to_ask_early(request.process->map().routes(), extent_of(request.pages.first),
+                                            request.first_donor, host_.fleet, now);
+  if (copy) ask(request, {.ref = *copy}, wire::Kind::read, Traffic::urgent);
 }
 
 void Faults::on_answer(Request& request, Instant now) {
-  request.due = kNever;
+  request.due = request.early_at = kNever;
   host_.fleet.time_read(request.first_donor, request.began, now, request.asked_at == request.began);
   if (!paging_.haste.times_misses(request.began)) return;
   paging_.faults.record(now - request.began);

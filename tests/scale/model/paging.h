@@ -43,6 +43,7 @@ class Flow : public Task, private Socket {
     PageRange pages;
     Instant began;
     Instant asked_at{};
+    Instant early_at = kNever;
     host::DonorIndex first_donor = 0;
     Instant due{};  // kNever once it is done.
     uint32_t pages_streamed = 0;
@@ -125,6 +126,7 @@ class Faults final : public Flow {
   Instant step(Instant now) override;
   void on_answer(Request& request, Instant now) override;
   void hedge(Request& request, Instant now);
+  void ask_early(Request& request, Instant now);
 
   std::vector<double> rates_so_far_;
   Instant next_arrival_;

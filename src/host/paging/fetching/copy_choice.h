@@ -15,18 +15,6 @@ inline const Copy& copy_after(const Copies& order, DonorIndex donor) {
   return last == order.end() ? order[0] : order[(last - order.begin() + 1) % order.size()];
 }
 
-// The same, for a service's read that is only slower than usual. Null unless another copy is likely to be
-// quicker, and its donor may be asked.
-inline const Copy* copy_to_ask_early(const Copies& order, DonorIndex donor, Instant asked,
-                                     const FleetView& view, Fleet& fleet, Instant now) {
-  fleet.note_slow(donor, asked, now);
-  const Copy& copy = copy_after(order, donor);
-  const DonorIndex other = copy.donor();
-  const bool is_prompt =
-      other != donor && copy.complete && view[other].sound() && fleet.reluctance_to_read(other) == 0;
-  return is_prompt && fleet.may_read_again(other, Repeat::early, now) ? &copy : nullptr;
-}
-
 // The same, if that read has gone unanswered. Null if no donor may be asked again yet. A read that is known
 // to be lost adds to no queue, so it is under no limit. Other processes may be taking every turn, so one is
 // asked in any case after a long wait.
@@ -42,6 +30,18 @@ inline const Copy* copy_to_ask_again(const Copies& order, DonorIndex donor, Inst
     if (fleet.may_read_again(donor, is_overdue ? Repeat::overdue : Repeat::timely, now)) return &copy;
   }
   return nullptr;
+}
+
+// For a service's read that is only slower than usual. None, unless another copy is as good, and its donor is
+// prompt and may be asked. It needs no lock.
+inline std::optional<CopyRef> copy_to_ask_early(const Routes& routes, Extent extent, DonorIndex donor,
+                                                Fleet& fleet, Instant now) {
+  fleet.note_slow(donor, now);
+  const auto [first, second] = routes.best_to_read(extent);
+  const CopyRef other = first.donor != donor ? first : second;
+  const bool is_prompt = other.id != 0 && other.donor != donor && fleet.reluctance_to_read(other.donor) == 0;
+  return is_prompt && fleet.may_read_again(other.donor, Repeat::early, now) ? std::optional(other)
+                                                                            : std::nullopt;
 }
 
 // For read-ahead: this message's copy, then the other. Sound copies take turns, so that a scan draws on two

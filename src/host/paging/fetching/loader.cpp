@@ -168,9 +168,6 @@ Instant Loader::retry(Page page, Load& load, Reads& reads, Instant now) {
 const Copy* Loader::choose_copy(Load& load, const Copies& order, Instant now) {
   if (load.attempts == 0) return order.data();
   if (load.due == Instant{}) return &copy_after(order, load.donor);  // It was refused.
-  if (load.attempts == 1 && load.asked_at != kNever &&
-      now - load.asked_at < hedge_after({}, context_.fleet.round_trip(load.donor)))
-    return copy_to_ask_early(order, load.donor, load.asked_at, context_.map.view(), context_.fleet, now);
   context_.fleet.note_late(load.donor);
   const Instant last_asked = std::max(load.wanted_at, load.repeated_at);
   const Copy* copy = copy_to_ask_again(order, load.donor, load.wanted_at, last_asked, context_.fleet, now);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "host/link/retries.h"
+#include "host/paging/fetching/copy_choice.h"
 #include "host/paging/fetching/flights.h"
 #include "wire/short_pages.h"
 
@@ -43,8 +44,9 @@ bool PlainLoader::demand(const Fault& fault, const Terms& terms, Errands& errand
     if (event.due <= now && context_.run.fetch_cap.try_book(now)) {
       errands.reads.add(copy, page);
       event.asked = true;
-      event.due = now + (service ? context_.fleet.second_read_after(copy.donor)
-                                 : hedge_after({}, context_.fleet.round_trip(copy.donor)));
+      event.due = now + hedge_after({}, context_.fleet.round_trip(copy.donor));
+      const Instant early = service ? now + context_.fleet.second_read_after(copy.donor) : kNever;
+      if (early < event.due) errands.early.push_back({{page, event.donor}, early});
     }
   }
   if (event.kind == PageEvent::Kind::missed) guess_at_write(fault);
@@ -53,6 +55,14 @@ bool PlainLoader::demand(const Fault& fault, const Terms& terms, Errands& errand
   errands.all_asked &= event.asked;
   context_.log.add(event);
   return true;
+}
+
+void PlainLoader::ask_early(EarlyReads::Read read, Errands& errands, Instant now) {
+  const PageWord word = context_.table.word(read.page);
+  if (word.state != PageState::loading || !word.awaited || context_.table.version(read.page) == 0) return;
+  const auto donor = static_cast<DonorIndex>(read.donor);
+  if (const auto copy = copy_to_ask_early(context_.routes, extent_of(read.page), donor, context_.fleet, now))
+    errands.reads.add(*copy, read.page);
 }
 
 // While dirty pages cannot leave, none is made dirty on a guess.

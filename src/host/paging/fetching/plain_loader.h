@@ -26,6 +26,8 @@ class PlainLoader {
   // Takes a frame for an absent page, and has it read or filled. False if there is no frame on these terms,
   // or if another worker got to the page first.
   bool demand(const Fault& fault, const Terms& terms, Errands& errands, Instant now);
+  // If a thread still waits for the page, asks another copy too.
+  void ask_early(EarlyReads::Read read, Errands& errands, Instant now);
   // Another fault on a page that is awaited. False if it is loading no more.
   bool join(const Fault& fault, Instant now);
   // If the page is loading, it is to be mapped writable where its mapping allows that.

@@ -18,7 +18,10 @@ void Serving::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
       core_.frame_queue.exchange(rest, /*yield=*/static_cast<bool>(core_.plain.any_starved), now);
   for (const Fault& fault : rest) core_.context.anticipate(fault.page);
   Errands errands(core_.context);
+  const bool any_early = now >= early_.next_due() && core_.context.table.count(PageState::loading) != 0;
+  const EarlyReads::Due early = any_early ? early_.take_due(now) : EarlyReads::Due();
   const bool open = core_.context.gate.pass([&] {
+    for (const EarlyReads::Read read : early) core_.loader.ask_early(read, errands, now);
     core_.plain.serve(rest, errands, now);
     errands.reads.compose(lane);
   });
@@ -27,7 +30,7 @@ void Serving::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
   note_hedges(errands);
   run(errands, lane, now);
   core_.context.count_faults(faults);
-  const bool all_plain = (any || turns != 0) && rest.empty() && !core_.plain.any_waiting;
+  const bool all_plain = (any || any_early || turns != 0) && rest.empty() && !core_.plain.any_waiting;
   if (all_plain && errands.all_asked && leave_log_to_upkeep(errands, now)) return;
 
   Lock lock = open ? Lock(core_.mutex, std::try_to_lock) : Lock(core_.mutex);
@@ -45,7 +48,9 @@ void Serving::tend_frame_queue() {
 // Before the reads leave. This worker may then lose its core, and their replies with it.
 void Serving::note_hedges(const Errands& errands) {
   if (errands.missed.empty()) return;
-  if (core_.context.table.count(PageState::loading) <= errands.missed.size()) hedge_due_ = errands.hedge_due;
+  const bool are_the_only = core_.context.table.count(PageState::loading) <= errands.missed.size();
+  if (are_the_only) hedge_due_ = errands.hedge_due;
+  early_.add(errands.early, are_the_only);
   bring_forward(hedge_due_, errands.hedge_due);
 }
 
@@ -58,7 +63,9 @@ bool Serving::leave_log_to_upkeep(const Errands& errands, Instant now) {
 
 Instant Serving::due() const {
   const Instant next = std::min(demand_due_.load(), core_.frame_queue.due());
-  return core_.context.table.count(PageState::loading) != 0 ? std::min(next, hedge_due_.load()) : next;
+  return core_.context.table.count(PageState::loading) != 0
+             ? std::min({next, hedge_due_.load(), early_.next_due()})
+             : next;
 }
 
 // A worker that waits for the lock serves no plain miss. So only one does, and only if trying has long
@@ -82,6 +89,7 @@ void Serving::serve_rest(FaultList& faults, Lane& lane, Lock& lock, Instant now)
   core_.read_log();
   Instant next = core_.faults.serve(faults, errands, now);
   errands.reads.compose(lane);
+  early_.add(errands.early, /*others_are_answered=*/false);
   if (!core_.read_log()) next = now;
   bring_forward(hedge_due_, core_.loader.send_demands(lane, now));
   bring_forward(demand_due_, next);

@@ -31,6 +31,7 @@ class Serving {
   std::atomic<Instant> hedge_due_ = kNever;      // It counts only while some page is loading.
   std::atomic<Instant> put_off_since_ = kNever;  // Since when workers have found the lock taken.
   std::atomic<bool> one_waits_ = false;
+  EarlyReads early_;  // These too count only while some page is loading.
 };
 
 }  // namespace farfence::host
