@@ -1,0 +1,62 @@
+# A slow answer costs one more round trip
+
+**Problem.** A read takes about 30 µs, but the other copy was asked only after 700 µs and three heartbeats' round trips. On a busy machine a donor's thread loses its core for milliseconds, and [that was a third of the slowest misses' time](where-a-miss-waits.md).
+A write waited 71-82 ms when a donor died, and a read behind a policer 540 ms. All links here are **simulated**.
+
+## When to ask
+
+| Option | Outcome |
+|---|---|
+| At the p99 of the round trip | Not built. On a busy machine a tenth of all reads meet a stall, so the p99 is the stall |
+| **At three times the median of that donor's reads** | Kept. About one modelled read in thirty is then asked twice |
+| At twice the median | No better: a miss p99 of 909 and 1,196 µs in the table below |
+| Both copies at once | Not kept. See below |
+
+These are six services alone, with `--busy`, on twelve cores of a machine whose other twenty were in use. Each figure is one run of 2 s.
+
+| | Miss p99, µs | Query p99, ms |
+|---|--:|--:|
+| Before | 2,032, 1,491 | 6.0, 3.9 |
+| No early read, with the rest of this change | 1,737, 1,802 | 4.9, 5.2 |
+| Early reads | 582, 455 | 4.6, 4.5 |
+| Early reads, and no limit on any second read | 1,008, 541 | 5.5, 3.3 |
+| Both copies at once, with no limit | 207 | 3.7 |
+
+The query p99 hardly moves, since it is mostly the service's own thread that waits for a core.
+
+On a whole guest of 32 vCPUs, `bench full-host --size 64M --job-size 256M` gave less. The rows took turns in this order, and still used the lock for an early read.
+
+| | Busy, as a donor dies: miss p99, µs | Query p99, ms | Quiet, beside scans: access p99, µs | Miss p99 | Host's cores |
+|---|--:|--:|--:|--:|--:|
+| No early read | 2,982, 2,294, 2,851 | 7.0, 6.2, 7.8 | 77, 79, 80 | 344, 393, 360 | 6.5, 6.6, 6.6 |
+| Early reads | 2,556, 2,163, 2,490 | 5.7, 6.6, 6.5 | 81, 84 | 377, 446 | 6.6, 6.7 |
+| Both copies at once | | | 84, 82 | 377, 451 | 7.5, 7.7 |
+
+So asking both costs the host a core and doubles the donors' reads, and gains nothing on a full host, whose links are never idle. We did not build a test for idle links for the sake of a light, busy host.
+Early reads seemed to cost the quiet host 4-5 µs. Each took the partition's lock and read its log on the polling thread, so they now use a ring of their own (`host/paging/fetching/early_reads.h`).
+
+## The limit
+
+We first let early reads draw on [the account of second reads](staying-calm.md#second-reads), with 448 reads in advance in place of 64. The modelled overload then sent 1.9-2.0 times its usual messages for six seconds, where 1.3 is allowed.
+So they have their own account, for the whole host: one for every six reads, and 64 in advance. That gave 1.27. Sending none to a donor that is suspected or distant gave 1.22, against 1.23 before.
+
+A read that a later one has overtaken is in no queue, so its repeat is under no limit once it is 4 ms old. That is what ends the long waits behind a policer.
+
+## Writes beside a dead donor
+
+| Option | Outcome |
+|---|---|
+| Call every donor silent sooner | Not built. Silence starts the clock of a repair, and large fleets call sound donors silent too often already |
+| Take the kernel's "port unreachable" for a death | Not built. It would speed up the benchmark, whose donor is a killed process, and no real loss of a machine |
+| **Go around a busy donor after 8 ms without any answer** | Kept. It must have given 200 answers a second, and a donor of another domain must answer a later heartbeat |
+
+Such a donor is only *late*: nothing is copied, and any answer ends that. The 8 ms grow by twice its latest delays, so a false alarm is seldom repeated.
+The outbox waited 5 ms after each change of the map, and this takes two. It now waits 1 ms.
+
+| Longest write of any process as a donor dies, ms | |
+|---|--:|
+| 0.6.1, on a whole guest, quiet and busy | 66-78, 89-104 |
+| Now, on twelve cores, once | 16 |
+| Now, on a whole busy guest, six runs | 27-48 |
+
+A host that only writes finds the death at its first timeout, 20 ms later.
