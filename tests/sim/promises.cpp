@@ -184,7 +184,8 @@ void Promises::after_daemon_step(const Service& service) {
     }
     std::set<wire::CopyId>& spares = spares_[{process.name, extent}];
     const size_t spares_before = spares.size();
-    if (!process.map->committed(extent) || process.map->whole(extent)) spares.clear();
+    if (process.map->is_restored() && (!process.map->committed(extent) || process.map->whole(extent)))
+      spares.clear();
     for (const host::Copy& spare : process.map->spares(extent)) spares.insert(spare.id());
     dropped_a_copy |= spares.size() < spares_before;
     if (dropped_a_copy) check_extent(process, extent);
