@@ -85,7 +85,8 @@ std::optional<Refusal> CloneRoom::step(Instant now) {
   }
   const bool all_accounted_for =
       awaited_ == Health::down && std::ranges::none_of(fleet_.view(), &DonorView::silent);
-  if (!patient || (all_accounted_for && !ask_others_to_move())) return Refusal::capacity;
+  if (!patient || (all_accounted_for && !has_move_under_way() && !ask_others_to_move()))
+    return Refusal::capacity;
   if (claim_.has_gained_room()) {
     progress_at_ = now;
     standstill_.end();
@@ -93,6 +94,13 @@ std::optional<Refusal> CloneRoom::step(Instant now) {
   asked_at_ = all_accounted_for ? now + Commitment::kRestWhileDonorsGrow : now;
   awaited_ = Health::down;
   return std::nullopt;
+}
+
+// Its copy takes room on two donors until it ends.
+bool CloneRoom::has_move_under_way() const {
+  return std::ranges::any_of(map_.open_extents(), [&](Extent extent) {
+    return map_.agenda().leaving(extent) != 0 && map_.copies(extent).size() > map_.wanted();
+  });
 }
 
 // Forks fill their parent's donors faster than the balancer empties them, and can leave all the room in one

@@ -38,6 +38,7 @@ class CloneRoom {
     DonorIndex to;
   };
 
+  [[nodiscard]] bool has_move_under_way() const;
   // Whether other processes' copies may yet make the room.
   [[nodiscard]] bool ask_others_to_move();
   [[nodiscard]] bool plan();
