@@ -15,6 +15,8 @@ namespace farfence {
 // wait for has one for all its life, and renews it at each turn of its loop.
 class VitalStep {
  public:
+  static constexpr Duration kLongestSleep = 500ms;
+
   // Another thread asks `is_excused` once the step is overdue. It must not block.
   explicit VitalStep(std::function<bool()> is_excused = nullptr) : is_excused_(std::move(is_excused)) {
     const std::lock_guard lock(mutex_);
@@ -30,16 +32,20 @@ class VitalStep {
   void renew(Instant now) { began_.store(now, std::memory_order_relaxed); }
   // Shortens a sleep, since one that never ends looks just like one for which no work has come.
   [[nodiscard]] Instant limit(Instant until) const {
-    return watched_ ? std::min(until, began_.load(std::memory_order_relaxed) + 1s) : until;
+    return watched_ ? std::min(until, began_.load(std::memory_order_relaxed) + kLongestSleep) : until;
   }
 
   // Call it before any thread has a step. Otherwise idle ones sleep for good.
   static void begin_watching() { watched_ = true; }
-  static bool any_began_before(Instant time) {
+  static bool any_began_before(Instant time) { return earliest_before(time) < time; }
+  // When the oldest step began, or `time` if none is older.
+  static Instant earliest_before(Instant time) {
     const std::lock_guard lock(mutex_);
-    return std::ranges::any_of(steps_, [&](const VitalStep* step) {
-      return step->began_.load() < time && !(step->is_excused_ && step->is_excused_());
-    });
+    for (const VitalStep* step : steps_) {
+      if (const Instant began = step->began_; began < time && !(step->is_excused_ && step->is_excused_()))
+        time = began;
+    }
+    return time;
   }
 
  private:

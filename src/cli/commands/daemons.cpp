@@ -11,6 +11,9 @@
 #include "cli/commands/commands.h"
 #include "cli/commands/start_checks.h"
 #include "cli/settings/daemon_settings.h"
+#include "cli/supervisor/hang_watch.h"
+#include "cli/supervisor/post.h"
+#include "cli/supervisor/supervisor.h"
 #include "cli/terminal.h"
 #include "crypto/key_file.h"
 #include "net/every_second.h"
@@ -31,6 +34,19 @@ std::jthread keep_watchdog_quiet() {
   });
 }
 
+// The thread takes no signal, which is for the one that waits for it.
+std::jthread keep_reporting(const Post& post) {
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, &before);
+  std::jthread reporter = net::every(2 * HangWatch::kLookEvery, [&post](const std::stop_token&) {
+    post.shared().well_at = VitalStep::earliest_before(clock_now() - VitalStep::kLongestSleep);
+  });
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  return reporter;
+}
+
 // Its last word, and the end of the thread that writes the log, would wait for as long as the log is stuck.
 template <int status>
 void exit_soon_in_any_case() {
@@ -39,42 +55,99 @@ void exit_soon_in_any_case() {
   alarm(kSeconds);
 }
 
-template <auto options_from, auto serve>
-Result<int> be_daemon(const Invocation& call) {
+void become_daemon() {
   // Neither the end of its terminal nor of its log's reader is a reason to stop serving.
   std::signal(SIGHUP, SIG_IGN);
   std::signal(SIGPIPE, SIG_IGN);
   umask(022);  // Other users pass through its directories, and must not change them. Secrets set their own
                // modes.
+}
 
-  const Settings& settings = call.settings;
-  const bool only_checking = settings.flag("check-config");
+// Has `use` take the options of a daemon that could start, and returns an exit status.
+template <auto options_from>
+Result<int> with_checked_options(const Settings& settings, const auto& use) {
   // A unit stays down after kExitUsage. But a name server, a mount or a key may be there at the next try.
-  const int unfit_machine = only_checking ? kExitUsage : kExitFailure;
+  const int unfit_machine = settings.flag("check-config") ? kExitUsage : kExitFailure;
   if (const auto listen = settings.resolve("listen"); !listen) return stop(unfit_machine, listen.error());
   auto options = options_from(settings);
   if (!options) return stop(kExitUsage, options.error());
   if (const Result<> fit = prepare_start(settings, *options); !fit) return stop(unfit_machine, fit.error());
-  if (only_checking) {
-    say("The settings are valid.");
-    return 0;
-  }
+  FARFENCE_TRY(use(*options));
+  return 0;
+}
+
+template <auto serve>
+Result<> serve_until_stopped(const auto& options, const std::function<void()>& on_ready) {
   weigh_own_session();
   set_precedence(Precedence::serves_waiters_soon);  // For every thread that does not choose another.
-  const bool is_watched = sd_watchdog_enabled(/*unset_environment=*/0, nullptr) > 0;
-  if (is_watched) VitalStep::begin_watching();
-  std::jthread watchdog;
   std::jthread
       key_follower;  // It may be stuck in the key file, so it must not hold up the daemon's last steps.
   const auto announce_ready = [&](Address) {
-    if (!key_follower.joinable()) key_follower = options->cluster_keys.follow();
-    sd_notify(/*unset_environment=*/0, "READY=1");
-    if (is_watched) watchdog = keep_watchdog_quiet();
+    if (!key_follower.joinable()) key_follower = options.cluster_keys.follow();
+    on_ready();
   };
   FARFENCE_TRY(
-      serve(*options, announce_ready).or_else([](const auto&) { exit_soon_in_any_case<kExitFailure>(); }));
+      serve(options, announce_ready).or_else([](const auto&) { exit_soon_in_any_case<kExitFailure>(); }));
   exit_soon_in_any_case<0>();
-  return 0;
+  return {};
+}
+
+template <auto options_from, auto serve>
+Result<int> be_daemon(const Invocation& call) {
+  become_daemon();
+  return with_checked_options<options_from>(call.settings, [&](const auto& options) -> Result<> {
+    if (call.settings.flag("check-config")) {
+      say("The settings are valid.");
+      return {};
+    }
+    const bool is_watched = sd_watchdog_enabled(/*unset_environment=*/0, nullptr) > 0;
+    if (is_watched) VitalStep::begin_watching();
+    std::jthread watchdog;
+    return serve_until_stopped<serve>(options, [&] {
+      sd_notify(/*unset_environment=*/0, "READY=1");
+      if (is_watched) watchdog = keep_watchdog_quiet();
+    });
+  });
+}
+
+// As a restart would, a takeover goes by the file as it is now, unless that has been spoilt.
+Settings latest(const Settings& settings) {
+  auto fresh = settings.read_again();
+  const auto options = fresh.and_then(host_from);
+  if (!options) complain(fmt::format("keeping the settings as they were: {}", options.error()));
+  if (options) fresh->read_again = settings.read_again;
+  return options ? *fresh : settings;
+}
+
+// A successor makes the checks of a start twice. The first time shows that it could take over, and does all
+// that is slow.
+Result<int> be_supervised_host(Settings settings, const Post& post) {
+  std::shared_ptr<host::StandingMark> mark;
+  if (!post.try_turn()) {
+    auto status = with_checked_options<host_from>(settings, [&](const host::HostOptions& options) {
+      return host::prepare_to_succeed(options).map([&](auto made) { mark = std::move(made); });
+    });
+    if (status != 0) return status;
+    post.try_turn() ? mark.reset() : post.await_turn();
+    settings = latest(settings);
+  }
+  VitalStep::begin_watching();
+  set_precedence(Precedence::serves_waiters_soon);
+  const std::jthread reporter = keep_reporting(post);
+  return with_checked_options<host_from>(settings, [&](host::HostOptions& options) {
+    options.mark = std::move(mark);
+    return serve_until_stopped<host::run_host>(options, [&] { post.report_serving(); });
+  });
+}
+
+Result<int> be_host(const Invocation& call) {
+  if (call.settings.flag("check-config")) return be_daemon<host_from, host::run_host>(call);
+  become_daemon();
+  // It is never unmapped, or the kernel could not pass the turn on.
+  static const auto& post = *new Result<std::optional<Post>>(Post::join());
+  FARFENCE_TRY(post);
+  if (*post) return be_supervised_host(call.settings, **post);
+  return call.settings.flag("no-successor") ? be_daemon<host_from, host::run_host>(call) : supervise();
 }
 
 Result<int> make_key(const Invocation& call) {
@@ -94,8 +167,7 @@ Result<int> make_key(const Invocation& call) {
 }  // namespace
 
 Command host_command() {
-  return {"host", "Serve the far memory of this machine's programs", daemon_options(host_options()),
-          be_daemon<host_from, host::run_host>};
+  return {"host", "Serve the far memory of this machine's programs", daemon_options(host_options()), be_host};
 }
 
 Command donor_command() {

@@ -184,7 +184,9 @@ Result<> prepare_start(const Settings& settings, host::HostOptions& options) {
   options.state_dir = state->present;
   FARFENCE_TRY(prepare_cache(settings, options));
   FARFENCE_TRY(check_kernel());
-  FARFENCE_TRY(check_userfaultfd().and_then(host::try_out_kernel));
+  static const Result<> kTrial =
+      check_userfaultfd().and_then(host::try_out_kernel);  // It takes milliseconds.
+  FARFENCE_TRY(kTrial);
   FARFENCE_TRY(of_option(settings, "socket", check_socket(options.socket_path)));
   // A mere restart needs to write nothing there.
   if (settings.flag("check-config") || !is_read_only(options.identity_dir))

@@ -119,7 +119,7 @@ class Startup {
   // Another cluster may have the same key and addresses.
   [[nodiscard]] bool is_a_strangers(const LocalNode& node, const Json& status) const {
     const auto child = children_.find(node.name);
-    return child != children_.end() && status.at("pid") != child->second;
+    return child != children_.end() && getsid(status.at("pid")) != child->second;
   }
 
   [[nodiscard]] bool is_ready(const LocalNode& node, const Json& status) const {

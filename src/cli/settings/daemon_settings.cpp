@@ -174,6 +174,8 @@ Options host_options() {
               "With no more donors than this, spread each process over all of them (default: 8)"},
              {"group-size", Type::size, "How much of a process shares the same donors, in a larger fleet",
               "16G"},
+             {"no-successor", Type::flag,
+              "Be the daemon itself, which nothing replaces if it dies or hangs, as for a debugger"},
              {"no-fence", Type::flag, "For comparison: one shared queue, and an unscheduled link"},
              {"no-damping", Type::flag, "For comparison: quotas follow each epoch's miss curves at once"},
          } +

@@ -118,13 +118,35 @@ void leave_donors(const ProcessTable& processes, Fleet& fleet) {
   std::_Exit(EXIT_FAILURE);
 }
 
+struct Entrances {
+  std::unique_ptr<OperatorsPort> port;
+  Fd socket;
+};
+
+Result<Entrances> claim_entrances(const HostOptions& options, const Remains& remains, bool programs_wait) {
+  remains.await_exit();
+  auto port = OperatorsPort::claim(options.listen, remains, programs_wait);
+  FARFENCE_TRY(port);
+  auto socket = Door::listen_at(options.socket_path, remains);
+  FARFENCE_TRY(socket);
+  return Entrances{std::move(*port), std::move(*socket)};
+}
+
+Places places_of(const HostOptions& options) {
+  return {options.identity_dir, options.state_dir, options.listen, options.socket_path,
+          !options.cluster_keys.trust().takes_any_donor()};
+}
+
 Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, net::Caller& caller, int stop,
                const std::function<void(Address)>& on_ready) {
   auto recorded = recorded_runs(options.state_dir);
   FARFENCE_TRY(recorded);
-  const auto operators_port = OperatorsPort::claim(options.listen, state.remains(), !recorded->empty());
-  FARFENCE_TRY(operators_port);
-  const Address address = (*operators_port)->address();
+  // Faults need neither, so they do not wait for a dying daemon to let go of its own.
+  const bool comes_early = state.remains().are_exiting();
+  const bool programs_wait = !recorded->empty();
+  Result<Entrances> entrances;
+  if (!comes_early) entrances = claim_entrances(options, state.remains(), programs_wait);
+  FARFENCE_TRY(entrances);
   const auto port = caller.open_port();
   FARFENCE_TRY(port);
   Bell fleet_bell;
@@ -162,7 +184,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   Admission admission(runs, processes, fleet.reservations, controller_bell, options.user_reserve_limit_bytes,
                       std::bind_front(&MemoryCgroups::await_room, &cgroups),
                       std::bind_front(&MemoryCgroups::check, &cgroups));
-  fleet.set_own_address(address);
+  fleet.set_own_address(comes_early ? options.listen : entrances->port->address());
   const auto watcher =
       keep_ticking("fleet", fleet_bell, (*port)->fd(), [&, announced = uint64_t{0}]() mutable {
         const VitalStep step;
@@ -193,15 +215,16 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
     spdlog::error("{}", outcome.error());
     leave_at_once(state, EXIT_FAILURE);
   };
-  // A process may fork as soon as it is taken over, and its child must find the socket.
-  auto socket = Door::listen_at(options.socket_path, state.remains());
-  FARFENCE_TRY(socket);
   require(processes.restore(std::move(*recorded), [&](int pid, const std::shared_ptr<Run>& run) {
     cgroups.take_in({pid, cache_of(run)});
   }));
 
+  if (comes_early) entrances = claim_entrances(options, state.remains(), programs_wait);
+  require(entrances);
+  const Address address = entrances->port->address();
+  fleet.set_own_address(address);
   options.drop_outdated_changes();
-  AttachWaits waits(socket->get());
+  AttachWaits waits(entrances->socket.get());
   Sampler sampler(processes);
   StallWatch stalls(processes, sampler, (*threads)->pools(), fleet, caller);
   const HostParts parts{options,   public_key_of(state.identity_key()),
@@ -211,9 +234,8 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                         caller,    sampler,
                         waits,     stalls,
                         cgroups};
-  require((*operators_port)
-              ->serve(options.cluster_keys, state.identity_key(), options.operators_file,
-                      std::bind_front(answer_command, parts)));
+  require(entrances->port->serve(options.cluster_keys, state.identity_key(), options.operators_file,
+                                 std::bind_front(answer_command, parts)));
   fleet.finish_restoring();
   const auto resolver =
       net::keep_resolving(options.seed_names, [&](Address seed) { fleet.discovery.add_seed(seed); });
@@ -238,7 +260,8 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   Bell unpaged_bell;
   const auto unpaged_watcher =
       keep_ticking("unpaged", unpaged_bell, -1, [&] { return unpaged.tick(clock_now()); });
-  const auto door = Door::open(std::move(*socket), {admission, processes, cgroups, waits, runs.refusals()});
+  const auto door =
+      Door::open(std::move(entrances->socket), {admission, processes, cgroups, waits, runs.refusals()});
   require(door);
   runs.finish_restoring();
   runs.update_records();
@@ -267,6 +290,15 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
 
 }  // namespace
 
+Result<std::shared_ptr<StandingMark>> prepare_to_succeed(const HostOptions& options) {
+  FARFENCE_TRY(check_for_other_releases(options.state_dir));
+  FARFENCE_TRY(StateDir::check_socket(places_of(options)));
+  claim_resources();
+  return StateDir::stand_by(places_of(options)).map([](StandingMark&& mark) {
+    return std::make_shared<StandingMark>(std::move(mark));
+  });
+}
+
 Result<> run_host(const HostOptions& options, const std::function<void(Address)>& on_ready) {
   if (options.name.empty() || options.name.size() > Name::kCapacity) {
     return fail("a host's name has 1 to {} bytes; '{}' has {}", Name::kCapacity, options.name,
@@ -284,8 +316,8 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
   };
   const auto cache = Cache::create(cache_options);
   FARFENCE_TRY(cache);
-  const auto state = StateDir::open({options.identity_dir, options.state_dir, options.listen,
-                                     options.socket_path, !options.cluster_keys.trust().takes_any_donor()});
+  const auto state =
+      StateDir::open(places_of(options), options.mark ? std::move(*options.mark) : StandingMark());
   FARFENCE_TRY(state);
   const absl::Cleanup if_the_start_fails = [&] { state->note_stop(); };
   FARFENCE_TRY(check_for_other_releases(options.state_dir));

@@ -27,9 +27,14 @@ bool has_only_remains(const Fd& file, off_t first, off_t end, Remains& remains) 
   if (fcntl(file.get(), F_OFD_GETLK, &other) != 0) return false;
   if (other.l_type == F_UNLCK) return true;
   const auto pid = static_cast<int>(other.l_start % kPids);
-  return byte_of(pid) == other.l_start && remains.add(pid) &&
-         has_only_remains(file, first, other.l_start, remains) &&
-         has_only_remains(file, other.l_start + 1, end, remains);
+  const off_t byte = other.l_start;
+  const auto has_let_go = [&] {
+    return fcntl(file.get(), F_OFD_GETLK, &other) == 0 && other.l_type == F_UNLCK;
+  };
+  const bool is_dead = byte_of(pid) == byte && remains.add(pid);
+  other = {.l_type = F_WRLCK, .l_start = byte, .l_len = 1};
+  return (is_dead || has_let_go()) && has_only_remains(file, first, byte, remains) &&
+         has_only_remains(file, byte + 1, end, remains);
 }
 
 Fd open_directory(const fs::path& path) { return Fd(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)); }

@@ -68,6 +68,12 @@ off_t marked_byte(const Key& secret, std::string_view file) {
   return static_cast<off_t>(hash / 4);
 }
 
+Result<std::string> name_in_locks(int directory) {
+  struct stat status{};
+  if (fstat(directory, &status) != 0) return fail_errno("cannot examine state-dir");
+  return fmt::format("{:02x}:{:02x}:{}", major(status.st_dev), minor(status.st_dev), status.st_ino);
+}
+
 // Its lines end in a file, and the first and last byte that are locked.
 bool lists_another_mark(std::istream& locks, const Key& secret, std::string_view own_file) {
   for (std::string line; std::getline(locks, line);) {
@@ -117,19 +123,23 @@ std::vector<int> living_programs(const std::string& channel, const std::vector<s
   }
 }
 
-Result<bool> has_rival_daemon(int directory, const Key& secret) {
-  struct stat status{};
-  if (fstat(directory, &status) != 0) return fail_errno("cannot examine state-dir");
-  const std::string own_file =
-      fmt::format("{:02x}:{:02x}:{}", major(status.st_dev), minor(status.st_dev), status.st_ino);
+Result<> mark_as_daemon(int directory, const Key& secret) {
+  const auto own_file = name_in_locks(directory);
+  FARFENCE_TRY(own_file);
   const struct flock mark{
-      .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = marked_byte(secret, own_file), .l_len = 1};
+      .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = marked_byte(secret, *own_file), .l_len = 1};
   if (fcntl(directory, F_OFD_SETLK, &mark) != 0) return fail_errno("cannot lock state-dir");
+  return {};
+}
+
+Result<bool> has_rival_daemon(int directory, const Key& secret) {
+  const auto own_file = name_in_locks(directory);
+  FARFENCE_TRY(own_file);
   // A long list comes in parts, and one reading misses a line if another lock goes just between two.
   for (int reading = 0; reading < 3; ++reading) {
     std::ifstream locks("/proc/locks");
     if (!locks) return fail_errno("cannot read /proc/locks");
-    if (lists_another_mark(locks, secret, own_file)) return true;
+    if (lists_another_mark(locks, secret, *own_file)) return true;
   }
   return false;
 }

@@ -28,8 +28,9 @@ std::optional<std::filesystem::path> thread_with_arena(int pid);
 // just ending are given a moment. One that is stuck counts if its evictor may have the channel open.
 std::vector<int> living_programs(const std::string& channel, const std::vector<std::string>& excused = {});
 
-// Marks this process as a daemon of the host with that secret, for as long as `directory` is open. Returns
-// whether another process has such a mark, in whatever namespaces.
+// Marks this process as a daemon of the host with that secret, for as long as `directory` is open.
+Result<> mark_as_daemon(int directory, const Key& secret);
+// Whether there is such a mark on another directory, in whatever namespaces. It takes tens of milliseconds.
 Result<bool> has_rival_daemon(int directory, const Key& secret);
 
 }  // namespace farfence::host

@@ -7,19 +7,26 @@
 #include <csignal>
 #include <map>
 #include <optional>
+#include <thread>
 
 #include "base/proc_files.h"
 #include "base/process.h"
+#include "base/time.h"
 
 namespace farfence::host {
 namespace {
 
 namespace fs = std::filesystem;
 
-bool is_killed(const fs::path& thread) {
-  const uint64_t pending = std::strtoull(word_in(thread / "status", "SigPnd:").c_str(), nullptr, 16);
+bool has_pending_kill(const fs::path& thread, std::string_view key) {
+  const uint64_t pending = std::strtoull(word_in(thread / "status", key).c_str(), nullptr, 16);
   return (pending & (uint64_t{1} << (SIGKILL - 1))) != 0;
 }
+
+bool is_killed(const fs::path& thread) { return has_pending_kill(thread, "SigPnd:"); }
+
+// It has returned from its last call, and will run no more of its program.
+bool is_exiting(const Fd& thread) { return !take_descriptor(thread, -1) && errno == ESRCH; }
 
 // The inode of the userfaultfd on which it is making a call.
 std::optional<uint64_t> userfaultfd_called_by(const fs::path& thread) {
@@ -39,20 +46,54 @@ std::optional<uint64_t> userfaultfd_called_by(const fs::path& thread) {
 }  // namespace
 
 bool Remains::add(int pid) {
+  const fs::path process = fmt::format("/proc/{}", pid);
+  const Fd first_thread = open_pidfd(pid, kernel::kPidfdThread);
+  if (!first_thread ||
+      !(has_pending_kill(process, "ShdPnd:") || is_killed(process) || is_exiting(first_thread)))
+    return false;
+  if (std::ranges::count(processes_, pid) != 0) return true;
+  for (Duration rest = 50us; !add_if_dead(process); rest = std::min<Duration>(rest + (rest / 4), 10ms))
+    std::this_thread::sleep_for(rest);
+  processes_.push_back(pid);
+  return true;
+}
+
+bool Remains::add_if_dead(const fs::path& process) {
   std::vector<Call> calls;
+  std::vector<fs::path> exiting;
   std::error_code ended;
-  for (fs::directory_iterator thread(fmt::format("/proc/{}/task", pid), ended), end; thread != end;
-       thread.increment(ended)) {
-    if (word_in(thread->path() / "status", "State:") == "Z") continue;
+  for (fs::directory_iterator thread(process / "task", ended), end; thread != end; thread.increment(ended)) {
     const int tid = std::stoi(thread->path().filename());
     Fd pidfd = open_pidfd(tid, kernel::kPidfdThread);
-    const auto inode = is_killed(*thread) ? userfaultfd_called_by(*thread) : std::nullopt;
-    if (!pidfd || !inode) return false;
+    if (pidfd && is_exiting(pidfd)) {
+      exiting.push_back(thread->path());
+      continue;
+    }
+    const auto inode = pidfd && is_killed(*thread) ? userfaultfd_called_by(*thread) : std::nullopt;
+    if (!inode) return false;
     calls.push_back({tid, std::move(pidfd), *inode});
   }
-  if (ended || calls.empty()) return false;
+  // A listing passes over a thread if another ends meanwhile. None begins any more.
+  const uint64_t threads = number_in(process / "status", "Threads:");
+  const auto exists = [](const fs::path& folder) { return access(folder.c_str(), F_OK) == 0; };
+  const auto is_in_call = [](const Call& call) { return !is_exiting(call.thread); };
+  const auto seen = std::ranges::count_if(exiting, exists) + std::ranges::count_if(calls, is_in_call);
+  if (std::cmp_less(seen, threads) && exists(process)) return false;
   std::ranges::move(calls, std::back_inserter(calls_));
+  std::ranges::move(exiting, std::back_inserter(exiting_));
   return true;
+}
+
+bool Remains::are_exiting() const {
+  return std::ranges::any_of(exiting_, [](const fs::path& thread) {
+    const std::string state = word_in(thread / "status", "State:");
+    return !state.empty() && state != "Z";
+  });
+}
+
+void Remains::await_exit() const {
+  for (const Instant deadline = clock_now() + 10s; are_exiting() && clock_now() < deadline;)
+    std::this_thread::sleep_for(1ms);
 }
 
 void Remains::await_calls_on(int userfaultfd) const {

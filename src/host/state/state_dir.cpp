@@ -69,6 +69,13 @@ Custody custody_of(const fs::path& state_dir) {
   return {.device = status.st_dev, .inode = status.st_ino};
 }
 
+bool are_one_directory(int one, int other) {
+  struct stat first{};
+  struct stat second{};
+  return fstat(one, &first) == 0 && fstat(other, &second) == 0 && first.st_dev == second.st_dev &&
+         first.st_ino == second.st_ino;
+}
+
 // The ctime, which no restoring can set. Zero if there is no state.
 Duration last_change_in(const fs::path& state_dir) {
   struct stat status{};
@@ -188,7 +195,16 @@ Result<> StateDir::lock(const Places& places) {
   });
 }
 
-Result<StateDir> StateDir::open(const Places& places) {
+Result<StandingMark> StateDir::stand_by(const Places& places) {
+  const auto next = plan(places, [](const fs::path&) -> Result<Key> { return random_value<Key>(); });
+  StandingMark mark{.directory = Fd(::open(places.state_dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC))};
+  if (!next || !mark.directory) return StandingMark();  // The start may mend that, and looks for rivals.
+  mark.secret = next->daemon_secret;
+  FARFENCE_TRY(mark_as_daemon(mark.directory.get(), mark.secret));
+  return mark;
+}
+
+Result<StateDir> StateDir::open(const Places& places, StandingMark mark) {
   StateDir state;
   state.dir_ = places.state_dir;
   FARFENCE_TRY(state.lock(places));
@@ -197,7 +213,12 @@ Result<StateDir> StateDir::open(const Places& places) {
   auto succession = plan(places, create_key_file);
   FARFENCE_TRY(succession);
   state.succession_ = std::move(*succession);
-  const auto rival = has_rival_daemon(state.state_lock_.directory(), state.succession_.daemon_secret);
+  const int directory = state.state_lock_.directory();
+  const Key& secret = state.succession_.daemon_secret;
+  FARFENCE_TRY(mark_as_daemon(directory, secret));
+  const bool has_stood_by = mark.secret == secret && are_one_directory(mark.directory.get(), directory);
+  mark = {};
+  const auto rival = has_stood_by ? false : has_rival_daemon(directory, secret);
   FARFENCE_TRY(rival);
   if (*rival) {
     return fail(

@@ -20,6 +20,13 @@ struct RecordFile {
   Mapping mapping;
 };
 
+// A successor's mark as a daemon of the host, made while the last daemon had its own. No rival can have
+// started since.
+struct StandingMark {
+  Fd directory;
+  Key secret{};
+};
+
 // The host's files: its identity on disk, and its records on tmpfs. Locked against a second daemon.
 class StateDir {
  public:
@@ -28,8 +35,9 @@ class StateDir {
   static bool can_go_on_from(const Places& places, const FoundState& state);
   // Whether the programs would find this daemon. `open` checks it too, once it knows that they are its own.
   static Result<> check_socket(const Places& places);
-  // Starts a new incarnation.
-  static Result<StateDir> open(const Places& places);
+  static Result<StandingMark> stand_by(const Places& places);
+  // Starts a new incarnation. It takes the place of `mark`, if there is one.
+  static Result<StateDir> open(const Places& places, StandingMark mark = {});
   // Nothing if it holds no state.
   static Result<std::optional<FoundState>> look_into(const std::filesystem::path& state_dir);
   // The partitions' records.

@@ -247,8 +247,11 @@ Result<> note_start(const Places& places, const Boot& boot) {
     spdlog::warn("{} is read-only, so no daemon can start after a reboot", places.identity_dir.string());
     return {};
   }
-  if (file && write(file.get(), &start, sizeof start) == sizeof start && fsync(file.get()) == 0 &&
-      rename(draft.c_str(), path.c_str()) == 0 && fsync(directory.get()) == 0) {
+  // The count of starts means nothing after a reboot, so programs do not wait for the disk to have that.
+  const bool is_news = !is_noted_already(places, start);
+  const auto sync = [&](const Fd& written) { return !is_news || fsync(written.get()) == 0; };
+  if (file && write(file.get(), &start, sizeof start) == sizeof start && sync(file) &&
+      rename(draft.c_str(), path.c_str()) == 0 && sync(directory)) {
     return {};
   }
   return fail_errno("cannot save {}", path.string());

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <map>
+#include <utility>
+
+#include "base/running_clock.h"
+
+namespace farfence::cli {
+
+// Tells a daemon that hangs from one that lacks a core, which its successor would lack too.
+class HangWatch {
+ public:
+  static constexpr Duration kLookEvery = 100ms;
+  static constexpr Duration kPatience = 1400ms;
+
+  // For each of its threads that wants a core, how long it has had one.
+  using Runners = std::map<pid_t, Duration>;
+  static Runners runners_of(pid_t process);
+
+  // `well_at` is the daemon's last word. `runners` is asked only while that is old.
+  template <typename GetRunners>
+  [[nodiscard]] bool hangs(Instant well_at, Instant now, GetRunners runners) {
+    now = clock_.read(now);
+    const Duration gap = now - std::exchange(looked_at_, now);
+    if (std::exchange(well_at_, well_at) != well_at) {
+      heard_at_ = now;
+      excused_ = {};
+      runners_.clear();
+    }
+    if (now - heard_at_ >= kOld && is_starved(runners(), gap)) excused_ += gap;
+    return now - heard_at_ - std::min(excused_, kLongestExcuse) >= kPatience;
+  }
+
+ private:
+  static constexpr Duration kOld = 300ms;
+  static constexpr Duration kLongestExcuse = 30s;
+
+  bool is_starved(Runners runners, Duration gap);
+
+  RunningClock clock_{2 * kLookEvery};
+  Instant well_at_ = kNever;
+  Instant heard_at_;
+  Instant looked_at_;
+  Duration excused_{};
+  Runners runners_;
+};
+
+}  // namespace farfence::cli

@@ -1,0 +1,44 @@
+#include "cli/supervisor/hang_watch.h"
+
+#include <gtest/gtest.h>
+
+#include <functional>
+
+namespace farfence::cli {
+namespace {
+
+using Runners = HangWatch::Runners;
+
+// How long after the daemon's last word it is found to hang, with a look after each `gap`.
+Duration time_to_verdict(const std::function<Runners(Duration)>& runners,
+                         Duration gap = HangWatch::kLookEvery) {
+  HangWatch watch;
+  const Instant start(1h);
+  for (Duration time{};; time += gap) {
+    if (watch.hangs(start, start + time, [&] { return runners(time); })) return time;
+  }
+}
+
+TEST(HangWatch, ADaemonThatSleepsOrSpinsHangs) {
+  EXPECT_EQ(time_to_verdict([](Duration) { return Runners(); }), HangWatch::kPatience);
+  EXPECT_EQ(time_to_verdict([](Duration time) { return Runners{{7, time}}; }), HangWatch::kPatience);
+}
+
+TEST(HangWatch, OneThatGetsNoCoreIsLeftForHalfAMinute) {
+  EXPECT_EQ(time_to_verdict([](Duration) { return Runners{{7, 5ms}}; }), 30s + HangWatch::kPatience);
+}
+
+TEST(HangWatch, TheSupervisorsOwnPausesDoNotCount) {
+  EXPECT_GT(time_to_verdict([](Duration) { return Runners(); }, 1min), 5min);
+}
+
+TEST(HangWatch, EachWordBeginsTheWaitAgain) {
+  HangWatch watch;
+  for (Duration time{}; time < 1min; time += HangWatch::kLookEvery) {
+    const Instant word(std::chrono::floor<std::chrono::seconds>(time));
+    EXPECT_FALSE(watch.hangs(word, Instant(time), [] { return Runners(); }));
+  }
+}
+
+}  // namespace
+}  // namespace farfence::cli
