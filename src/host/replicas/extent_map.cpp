@@ -60,6 +60,7 @@ void ExtentMap::restore(Extent extent) {
     if (stored.written && ((stored.suspect_copies >> slot & 1) != 0 || view()[copy.donor].forged))
       suspect_forgery(extent, copy.id);
   }
+  confirm_if_unwritten(extent);
   note_change(extent);
 }
 
@@ -133,6 +134,7 @@ void ExtentMap::catch_up(Extent extent, const FleetView& before) {
       note_change(extent);
     }
   }
+  if (!settled(extent) && confirm_if_unwritten(extent)) note_change(extent);
   for (const Copy& spare : spares(extent)) {
     if (view()[spare.donor()].health != before[spare.donor()].health) note_change(extent);
   }
@@ -143,6 +145,37 @@ void ExtentMap::doubt(Extent extent, wire::CopyId id) {
   const bool missed_nothing = copy.complete || copy.doubted;
   set_complete(extent, id, false);
   copy.doubted = missed_nothing && written(extent);
+}
+
+// Zero unless every copy is granted, and its donor has been heard.
+uint32_t ExtentMap::circumstances(Extent extent) const {
+  uint64_t hash = 0;
+  for (const Copy& copy : states()[extent].copies) {
+    if (copy.id() == 0) continue;
+    const uint64_t generation = view()[copy.donor()].generation;
+    if (!copy.granted || generation == 0) return 0;
+    hash = scramble(scramble(hash + copy.id()) + generation);
+  }
+  return hash >> 32;
+}
+
+bool ExtentMap::is_as_when_checked(Extent extent) const {
+  const uint32_t recorded = record_.extents[extent].checked_under.load(std::memory_order_relaxed);
+  return recorded != 0 && recorded == circumstances(extent);
+}
+
+// Its copies have nothing to lack, so no donor need be asked.
+bool ExtentMap::confirm_if_unwritten(Extent extent) {
+  if (written(extent) || !is_as_when_checked(extent)) return false;
+  for (Copy& copy : states()[extent].copies) copy.complete = copy.granted;
+  return true;
+}
+
+void ExtentMap::record_if_checked(Extent extent) {
+  if (!committed(extent)) return;
+  const auto counts = [&](const Copy& copy) { return copy.id() == 0 || judged(extent, copy).checked(); };
+  if (std::ranges::all_of(states()[extent].copies, counts) && !is_as_when_checked(extent))
+    record_.extents[extent].checked_under.store(circumstances(extent), std::memory_order_relaxed);
 }
 
 void ExtentMap::take_strays(const std::vector<Stray>& strays) {
@@ -371,7 +404,7 @@ void ExtentMap::set_complete(Extent extent, wire::CopyId id, bool complete) {
 void ExtentMap::set_audited(Extent extent, wire::CopyId id, wire::Depth depth) {
   Copy& copy = states()[extent].copies.at(slot_of(extent, id));
   if (std::exchange(copy.unfilled, false) && view()[copy.donor()].forged) return suspect_forgery(extent, id);
-  copy.unchecked = depth == wire::Depth::labels;
+  copy.unchecked = depth == wire::Depth::labels && !(copy.doubted && is_as_when_checked(extent));
   set_complete(extent, id, true);
 }
 
@@ -446,6 +479,7 @@ void ExtentMap::note_waiter(Extent extent, Waiter waiter) {
 }
 
 void ExtentMap::note_change(Extent extent) {
+  record_if_checked(extent);
   agenda_.add_changed(extent);
   tally_.review(extent);
   publish_best(extent);

@@ -142,6 +142,10 @@ class ExtentMap {
   [[nodiscard]] Copy judged(Extent extent, Copy copy) const;
   [[nodiscard]] size_t complete_domains(Extent extent) const;
   [[nodiscard]] int penalty_for_reading(const Copy& copy) const;
+  [[nodiscard]] uint32_t circumstances(Extent extent) const;
+  [[nodiscard]] bool is_as_when_checked(Extent extent) const;
+  bool confirm_if_unwritten(Extent extent);
+  void record_if_checked(Extent extent);
   void publish_best(Extent extent);
   void doubt(Extent extent, wire::CopyId id);
   void take_strays(const std::vector<Stray>& strays);

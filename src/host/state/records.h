@@ -89,7 +89,10 @@ struct alignas(64) ExtentRecord {
   std::atomic<bool> committed;
   std::atomic<bool> written;            // Until then its versions are all zero.
   std::atomic<uint8_t> suspect_copies;  // A bit for each of `copies` that counts only once it is read back.
-  channel::Spare<5> spare;
+  channel::Spare<1> spare;
+  // A hash of the copies and their donors' generations, when all were last granted and checked. While it
+  // matches they exist, and no restart has damaged them. Only their versions are then in doubt.
+  std::atomic<uint32_t> checked_under;
   std::array<std::atomic<CopyRef>, kMaxCopies> copies;  // Each is recorded before its grant is asked for.
   std::atomic<uint64_t> shared_since;                   // Retired.
 };
