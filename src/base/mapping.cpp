@@ -2,13 +2,37 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 
+#include <mutex>
 #include <new>
 
 #include "base/fd.h"
 #include "base/geometry.h"
 
 namespace farfence {
+
+namespace {
+
+std::mutex stock_mutex;
+std::span<std::byte> stock;
+
+}  // namespace
+
+Mapping::Stock::Stock(size_t bytes) {
+  if (rlimit addresses{};
+      bytes == 0 || getrlimit(RLIMIT_AS, &addresses) != 0 || addresses.rlim_cur != RLIM_INFINITY)
+    return;
+  Mapping whole = zeroed(bytes);
+  const std::lock_guard lock(stock_mutex);
+  std::swap(stock, whole.bytes_);
+}
+
+Mapping::Stock::~Stock() {
+  Mapping rest;
+  const std::lock_guard lock(stock_mutex);
+  rest.bytes_ = std::exchange(stock, {});
+}
 
 Mapping::Mapping(void* address, size_t size) : bytes_(static_cast<std::byte*>(address), size) {
   madvise(address, size, MADV_DONTDUMP);
@@ -19,6 +43,12 @@ Mapping::~Mapping() {
 }
 
 Mapping Mapping::zeroed(size_t size) {
+  const size_t whole_pages = (size + kPageBytes - 1) / kPageBytes * kPageBytes;
+  if (const std::lock_guard lock(stock_mutex); whole_pages <= stock.size()) {
+    Mapping taken;
+    taken.bytes_ = std::exchange(stock, stock.subspan(whole_pages)).first(size);
+    return taken;
+  }
   void* address =
       mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (address == MAP_FAILED) throw std::bad_alloc();

@@ -24,6 +24,13 @@ class Mapping {
   ~Mapping();
 
   static Mapping zeroed(size_t size);
+  // Until this is destroyed, `zeroed` takes from so many bytes for as long as they last, and makes no call.
+  // A call holds up every other thread's, and their page faults too.
+  struct Stock {
+    explicit Stock(size_t bytes);
+    Stock(const Stock&) = delete;
+    ~Stock();
+  };
   // Only addresses, for its owner to map something over.
   static Mapping reserved(size_t size);
   static Result<Mapping> shared(int fd, size_t size);

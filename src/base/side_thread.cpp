@@ -63,6 +63,24 @@ bool SideThread::await_end(Duration patience) {
   return true;
 }
 
+void run_on_the_side(std::vector<std::function<void()>> tasks, size_t threads, Duration patience) {
+  struct Round {
+    std::vector<std::function<void()>> tasks;
+    std::atomic<size_t> next = 0;
+  };
+  const auto round = std::make_shared<Round>(std::move(tasks));
+  const auto work = [round] {
+    for (size_t index = round->next++; index < round->tasks.size(); index = round->next++)
+      std::exchange(round->tasks[index], {})();
+  };
+  while (round->next < round->tasks.size()) {
+    std::list<SideThread> workers;
+    while (workers.size() < std::max<size_t>(threads, 1) && round->next < round->tasks.size())
+      workers.emplace_back(work);
+    for (SideThread& worker : workers) worker.await_end(patience);
+  }
+}
+
 Lookers& Lookers::common() {
   static Lookers lookers;
   return lookers;

@@ -34,6 +34,10 @@ class SideThread {
   Instant waiting_since_ = kNever;
 };
 
+// Begins the tasks in order, on so many threads on the side. Returns when each has ended or is stuck, as
+// `await_end` judges that. One that is stuck holds up no other.
+void run_on_the_side(std::vector<std::function<void()>> tasks, size_t threads, Duration patience);
+
 // Looks into processes on threads on the side, and passes over one in which an earlier look of its own is
 // still stuck. Safe for any thread.
 class Lookers {

@@ -111,33 +111,47 @@ Result<int> be_daemon(const Invocation& call) {
 }
 
 // As a restart would, a takeover goes by the file as it is now, unless that has been spoilt.
-Settings latest(const Settings& settings) {
+std::optional<Settings> if_edited(const Settings& settings) {
   auto fresh = settings.read_again();
-  const auto options = fresh.and_then(host_from);
-  if (!options) complain(fmt::format("keeping the settings as they were: {}", options.error()));
-  if (options) fresh->read_again = settings.read_again;
-  return options ? *fresh : settings;
+  const auto is_same = [&](const Option& option) {
+    return fresh->texts(option.name) == settings.texts(option.name);
+  };
+  if (fresh && std::ranges::all_of(daemon_options(host_options()), is_same)) return std::nullopt;
+  if (const auto options = fresh.and_then(host_from); !options) {
+    complain(fmt::format("keeping the settings as they were: {}", options.error()));
+    return std::nullopt;
+  }
+  fresh->read_again = settings.read_again;
+  return *fresh;
 }
 
-// A successor makes the checks of a start twice. The first time shows that it could take over, and does all
-// that is slow.
-Result<int> be_supervised_host(Settings settings, const Post& post) {
-  std::shared_ptr<host::StandingMark> mark;
-  if (!post.try_turn()) {
-    auto status = with_checked_options<host_from>(settings, [&](const host::HostOptions& options) {
-      return host::prepare_to_succeed(options).map([&](auto made) { mark = std::move(made); });
-    });
-    if (status != 0) return status;
-    post.try_turn() ? mark.reset() : post.await_turn();
-    settings = latest(settings);
-  }
+Result<> serve_at(const Post& post, const host::HostOptions& options) {
   VitalStep::begin_watching();
   set_precedence(Precedence::serves_waiters_soon);
   const std::jthread reporter = keep_reporting(post);
-  return with_checked_options<host_from>(settings, [&](host::HostOptions& options) {
-    options.mark = std::move(mark);
-    return serve_until_stopped<host::run_host>(options, [&] { post.report_serving(); });
+  return serve_until_stopped<host::run_host>(options, [&] { post.report_serving(); });
+}
+
+// A successor makes the checks of a start beforehand. That shows that it could take over, and saves it time.
+Result<int> be_supervised_host(const Settings& settings, const Post& post) {
+  const auto start_afresh = [&](const Settings& latest) {
+    return with_checked_options<host_from>(latest, std::bind_front(serve_at, std::cref(post)));
+  };
+  if (post.try_turn()) return start_afresh(settings);
+  host::HostOptions options;
+  auto status = with_checked_options<host_from>(settings, [&](const host::HostOptions& checked) {
+    return host::prepare_to_succeed(options = checked);
   });
+  if (status != 0) return status;
+  const bool has_stood_by = !post.try_turn();
+  if (has_stood_by) post.await_turn();
+  const std::optional<Settings> edited = if_edited(settings);
+  if (edited || !has_stood_by) {
+    options = {};
+    return start_afresh(edited.value_or(settings));
+  }
+  FARFENCE_TRY(prepare_takeover(settings, options));
+  return serve_at(post, options).map([] { return 0; });
 }
 
 Result<int> be_host(const Invocation& call) {

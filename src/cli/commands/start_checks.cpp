@@ -184,9 +184,7 @@ Result<> prepare_start(const Settings& settings, host::HostOptions& options) {
   options.state_dir = state->present;
   FARFENCE_TRY(prepare_cache(settings, options));
   FARFENCE_TRY(check_kernel());
-  static const Result<> kTrial =
-      check_userfaultfd().and_then(host::try_out_kernel);  // It takes milliseconds.
-  FARFENCE_TRY(kTrial);
+  FARFENCE_TRY(check_userfaultfd().and_then(host::try_out_kernel));
   FARFENCE_TRY(of_option(settings, "socket", check_socket(options.socket_path)));
   // A mere restart needs to write nothing there.
   if (settings.flag("check-config") || !is_read_only(options.identity_dir))
@@ -202,6 +200,13 @@ Result<> prepare_start(const Settings& settings, host::HostOptions& options) {
   FARFENCE_TRY(host::check_for_other_releases(options.state_dir));
   // A start goes on in spite of this, since programs wait for it.
   return host::check_room_for_recorded_runs({options.state_dir, options.socket_path}, options.cache);
+}
+
+Result<> prepare_takeover(const Settings& settings, host::HostOptions& options) {
+  // A running daemon too keeps the keys that it has, while their file is away.
+  if (auto keys = net::ClusterKeys::read(settings.get("key-file"))) options.cluster_keys = std::move(*keys);
+  options.lacks_users = false;
+  return prepare_cache(settings, options);
 }
 
 Result<> prepare_start(const Settings& settings, donor::DonorOptions& options) {

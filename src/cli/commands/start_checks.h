@@ -11,5 +11,7 @@ namespace farfence::cli {
 // Each also reads the cluster key into the options.
 Result<> prepare_start(const Settings& settings, host::HostOptions& options);
 Result<> prepare_start(const Settings& settings, donor::DonorOptions& options);
+// After `prepare_start`, for what the last daemon may have changed since: keys, and live settings.
+Result<> prepare_takeover(const Settings& settings, host::HostOptions& options);
 
 }  // namespace farfence::cli

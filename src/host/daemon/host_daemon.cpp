@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -9,6 +10,7 @@
 #include "admin/server.h"
 #include "base/log_writer.h"
 #include "base/processor_time.h"
+#include "base/release.h"
 #include "base/scheduling.h"
 #include "base/stop_signals.h"
 #include "base/thread_room.h"
@@ -57,6 +59,8 @@ void claim_resources() {
   // Once there are threads, each doubling of the table waits for an RCU grace period, perhaps in mid-fork.
   constexpr rlim_t kDescriptorsExpected = 1 << 15;
   close(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(most_descriptors, kDescriptorsExpected) - 1));
+  // A thread's heap grows by a call that holds up every other thread's page faults.
+  mallopt(M_TOP_PAD, 4 << 20);
   if (mlockall(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) != 0) {
     spdlog::warn("cannot lock the daemon's memory, so swapping could stall faults; grant CAP_IPC_LOCK");
   }
@@ -290,12 +294,12 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
 
 }  // namespace
 
-Result<std::shared_ptr<StandingMark>> prepare_to_succeed(const HostOptions& options) {
+Result<> prepare_to_succeed(HostOptions& options) {
   FARFENCE_TRY(check_for_other_releases(options.state_dir));
   FARFENCE_TRY(StateDir::check_socket(places_of(options)));
   claim_resources();
-  return StateDir::stand_by(places_of(options)).map([](StandingMark&& mark) {
-    return std::make_shared<StandingMark>(std::move(mark));
+  return StateDir::stand_by(places_of(options)).map([&](StandingMark&& mark) {
+    options.mark = std::make_shared<StandingMark>(std::move(mark));
   });
 }
 
@@ -308,7 +312,7 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
   FARFENCE_TRY(stop);
   start_log_writer();
   const absl::Cleanup before_the_last_word = [] { await_log(); };
-  claim_resources();
+  if (!options.mark) claim_resources();
   CacheOptions cache_options = options.cache;
   cache_options.processor_time = [](int pid, int left_out) {
     return (left_out == 0 ? processor_time_of(pid) : processor_time_without(pid, left_out))
@@ -320,7 +324,9 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
       StateDir::open(places_of(options), options.mark ? std::move(*options.mark) : StandingMark());
   FARFENCE_TRY(state);
   const absl::Cleanup if_the_start_fails = [&] { state->note_stop(); };
-  FARFENCE_TRY(check_for_other_releases(options.state_dir));
+  // Since a successor's own check, only the last daemon has admitted any.
+  if (!options.mark || state->host().release.view() != kRelease)
+    FARFENCE_TRY(check_for_other_releases(options.state_dir));
   note_own_features(state->host());
   const auto caller =
       net::Caller::create({.cluster_keys = options.cluster_keys,

@@ -38,11 +38,11 @@ struct HostOptions {
   unsigned polling_cores = 0;
   size_t scatters_up_to = 0;  // See FleetOptions.
   uint64_t group_bytes = uint64_t{16} << 30;
-  std::shared_ptr<StandingMark> mark;  // Only if the last daemon outlived `prepare_to_succeed`.
+  std::shared_ptr<StandingMark> mark;  // By `prepare_to_succeed`. Keep it only if the daemon outlives that.
 };
 
 // Beside a running daemon. Fails if this release could not take its programs over.
-Result<std::shared_ptr<StandingMark>> prepare_to_succeed(const HostOptions& options);
+Result<> prepare_to_succeed(HostOptions& options);
 
 // Returns only if it cannot start. SIGTERM or SIGINT ends the process, and programs wait for the next daemon.
 // SIGUSR1, which is for a machine that shuts down, ends it only once the programs have ended.

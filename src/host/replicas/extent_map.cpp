@@ -35,7 +35,8 @@ ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet)
 }
 
 void ExtentMap::restore(Extent extent) {
-  if (extent < restored_before_ || !record_.groups_used[extent / kGroupExtents] || committed(extent)) return;
+  if (extent < restored_before_ || !record_.groups_used[extent / kGroupExtents]) return;
+  if (committed(extent)) return;
   ExtentRecord& stored = record_.extents[extent];
   if (record_.committing.load().contains(first_page_of(extent)) &&
       std::ranges::any_of(stored.copies, [](CopyRef copy) { return copy.id != 0; }))
@@ -44,6 +45,7 @@ void ExtentMap::restore(Extent extent) {
     for (auto& copy : stored.copies) copy = CopyRef{};  // The fleet will find and free them.
     return;
   }
+  prepare(extent);
   if (sets_->open.empty()) fleet_.copies.enrol(first_ticket());
   sets_->open.insert(sets_->open.end(), extent);
   routes_.set_committed(extent, true);
@@ -221,7 +223,13 @@ void ExtentMap::rely_on_all(Extent extent) {
 void ExtentMap::open(Extent extent) {
   record_.groups_used[extent / kGroupExtents] = true;
   if (sets_->open.empty()) fleet_.copies.enrol(first_ticket());
-  sets_->open.insert(extent);
+  if (sets_->open.insert(extent).second) prepare(extent);
+}
+
+void ExtentMap::prepare(Extent extent) {
+  touch_for_writing(states()[extent]);
+  agenda_.prepare(extent);
+  tally_.prepare(extent);
 }
 
 void ExtentMap::commit(Extent extent) {

@@ -137,6 +137,7 @@ class ExtentMap {
   struct Sets;
 
   [[nodiscard]] State* states() const { return states_.as<State>(); }
+  void prepare(Extent extent);
   bool take_view();
   void catch_up(Extent extent, const FleetView& before);
   [[nodiscard]] Copy judged(Extent extent, Copy copy) const;

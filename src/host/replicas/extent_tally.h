@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/first_touch.h"
 #include "base/mapping.h"
 #include "host/fleet/extent_sums.h"
 #include "host/fleet/run_room.h"
@@ -23,6 +24,7 @@ class ExtentTally {
   // After any change to it.
   void review(Extent extent);
 
+  void prepare(Extent extent) { touch_for_writing(counted(extent)); }
   // Its extents count against that room, which never changes.
   void draw_on(SharedRoom room);
   [[nodiscard]] const SharedRoom& run_room() const { return run_room_; }

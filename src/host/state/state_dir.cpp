@@ -236,13 +236,15 @@ Result<StateDir> StateDir::open(const Places& places, StandingMark mark) {
   if (!back_memory(host->bytes())) return fail("no room for {}", path.string());
   state.host_ = std::move(*host);
   // Donors would take the counts of a restored backup for those of a machine that was set back.
-  if (changed_at == Duration() || changed_at != state.host().changed_at.load())
-    state.host().histories.begin_afresh();
+  const bool is_unchanged = changed_at != Duration() && changed_at == state.host().changed_at.load();
+  if (!is_unchanged) state.host().histories.begin_afresh();
+  const bool was_examined = is_unchanged && !state.may_have_been_changed();
   if (const auto before = last_state_dir(places);
       before && SecondNames(*before).folder() != SecondNames(places.state_dir).folder())
     SecondNames(*before).discard(state.succession_.boot);
   state.host().kept_up |= channel::kSecondNames;
   state.host().changed_at = last_change_in(places.state_dir);
+  if (was_examined) state.note_examination();
   const Custody custody = custody_of(places.state_dir);
   state.host().custody.device = custody.device;
   std::atomic_ref(state.host().custody.inode) = custody.inode;

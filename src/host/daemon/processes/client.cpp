@@ -18,9 +18,9 @@ namespace {
 constexpr int kChannelSeals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL;
 
 Result<> check_kind(int fd, std::string_view kind) {
-  std::error_code unreadable;
-  const auto target = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd), unreadable);
-  if (target != fmt::format("anon_inode:[{}]", kind))
+  std::array<char, 64> target{};  // The library's call would look the name up twice.
+  if (readlink(fmt::format("/proc/self/fd/{}", fd).c_str(), target.data(), target.size() - 1) < 0 ||
+      target.data() != fmt::format("anon_inode:[{}]", kind))
     return fail("a descriptor is not the {} expected", kind);
   return {};
 }
@@ -112,7 +112,8 @@ Result<Fd> take_stripe(const Task& evictor, const channel::Channel& channel, Str
   auto taken = take_from(evictor, channel.striping.descriptors[stripe]);
   FARFENCE_TRY(taken);
   if (!check_userfaultfd(taken->get())) return Fd();
-  if (!Userfault::is_enabled(taken->get()))
+  const bool was_taken = (channel.striping.taken & channel::only(stripe)) != 0;
+  if (!was_taken && !Userfault::is_enabled(taken->get()))
     FARFENCE_TRY(Userfault::enable(taken->get(), channel.removals.reported));
   return taken;
 }

@@ -73,9 +73,9 @@ class ProcessTable final : public Processes, private Nursery {
     RecordFile record;
     Task evictor;
     std::shared_ptr<Run> run;
-    std::shared_ptr<ServedProcess> process;                  // Once it is taken over, unless it is given up.
-    std::shared_future<std::optional<Leftovers>> leftovers;  // Empty if it has ended.
-    bool is_stuck = false;
+    std::shared_ptr<ServedProcess> process;  // Once it is taken over, unless it is given up.
+    Leftovers leftovers;
+    std::shared_future<bool> is_served;  // False if it has ended. Not ready while it is stuck.
 
     [[nodiscard]] const PartitionRecord& partition() const { return *record.mapping.as<PartitionRecord>(); }
   };
@@ -88,10 +88,11 @@ class ProcessTable final : public Processes, private Nursery {
   Result<std::unique_ptr<Replicas>> new_replicas() const;
   Result<std::vector<Survivor>> find_survivors(std::vector<RecordFile>& ended);
   Result<> reopen_runs(std::vector<RecordedRun> recorded, std::span<Survivor> survivors);
-  Result<> serve_again(std::span<Survivor> survivors,
-                       const std::function<void(int pid, const std::shared_ptr<Run>&)>& before_taking_over);
+  Result<> take_over(std::span<Survivor> survivors,
+                     const std::function<void(int pid, const std::shared_ptr<Run>&)>& before_taking_over);
   Result<> take_over(Survivor& survivor, const std::function<void()>& before_joining);
-  static void rebuild(const Survivor& survivor);
+  void serve_again(std::span<Survivor> survivors) const;
+  static void rebuild(std::span<const Survivor> survivors);
   void bury(Replicas& replicas) const;
   Result<> hold_run(Task process, std::shared_ptr<Run> run);
   Result<> watch(Watched watched);

@@ -18,6 +18,11 @@
 namespace farfence::host {
 namespace {
 
+constexpr Duration kStuckAfter = 200ms;
+constexpr size_t kTableBytes = size_t{1} << 30;  // Enough addresses for one process's sparse tables.
+// More would only wait for each other in the kernel.
+size_t restoring_threads() { return std::min(usable_cores(), 4U); }
+
 // A move to another file system makes holes of the parts that back_extents gave memory, and are still zero.
 bool fill_holes(const RecordFile& stored) {
   const PartitionRecord& record = *stored.mapping.as<PartitionRecord>();
@@ -39,9 +44,10 @@ bool fill_holes(const RecordFile& stored) {
   return true;
 }
 
-// Waits for as long as the process is stuck, or cannot be examined. Nothing if it has ended.
-std::optional<Leftovers> complete(Leftovers leftovers, const ClientRecord& client, const Userfault& arena,
-                                  const Remains& remains) {
+// Waits for as long as the process is stuck, or cannot be examined. False if it has ended.
+bool complete(Leftovers& leftovers, const ServedProcess& process, const Remains& remains) {
+  const Userfault& arena = *process.origin().arena;
+  const ClientRecord& client = process.origin().replicas->record.client;
   channel::for_each_stripe(arena.stripes(), [&](Stripe stripe) { remains.await_calls_on(arena.fd(stripe)); });
   for (bool is_first_try = true;; is_first_try = false, std::this_thread::sleep_for(1s)) {
     std::string error;
@@ -50,33 +56,22 @@ std::optional<Leftovers> complete(Leftovers leftovers, const ClientRecord& clien
       if (!runs) error = runs.error();
       return runs ? std::optional(std::move(*runs)) : std::nullopt;
     });
+    if (is_complete) return true;
     const auto evictor = Task::find_evictor(client);
-    if (evictor && (!*evictor || (*evictor)->is_ending())) return std::nullopt;
-    if (evictor && is_complete) return leftovers;
-    if (is_first_try)
-      spdlog::error("cannot take over process {} yet: {}", client.pid, is_complete ? evictor.error() : error);
+    if (evictor && (!*evictor || (*evictor)->is_ending())) return false;
+    if (is_first_try) spdlog::error("cannot take over process {} yet: {}", client.pid, error);
   }
 }
 
-// Is ready on return, unless that takes a long wait.
-template <typename Work>
-auto begin_on_the_side(Work work) {
-  constexpr Duration kPatience = 200ms;
-  const auto task = std::make_shared<std::packaged_task<std::invoke_result_t<Work>()>>(std::move(work));
-  auto outcome = task->get_future().share();
-  SideThread([task] { (*task)(); }).await_end(kPatience);
-  return outcome;
-}
-
 // Begins the tasks in order.
-void run_side_by_side(size_t count, size_t threads, const std::function<void(size_t)>& task) {
+void run_side_by_side(size_t count, const std::function<void(size_t)>& task) {
   std::atomic<size_t> next = 0;
   const auto work = [&] {
     for (size_t index = next++; index < count; index = next++) task(index);
   };
   std::vector<std::jthread> helpers;
   try {
-    while (helpers.size() + 1 < std::min(count, threads) && next < count) {
+    while (helpers.size() + 1 < std::min(count, restoring_threads()) && next < count) {
       require_room_for_thread();
       helpers.emplace_back([&] {
         if (begin_thread("restorer")) work();
@@ -99,11 +94,18 @@ Result<> ProcessTable::restore(
   skip_numbers_in_doubt(state_.host());
   // Every reservation is opened before any partition starts to take free frames.
   FARFENCE_TRY(reopen_runs(std::move(recorded), *survivors));
-  FARFENCE_TRY(serve_again(*survivors, before_taking_over));
+  // Services go first. An owner must join before its relatives.
+  const auto is_batch = [](const Survivor& survivor) { return !survivor.run->terms.latency_class; };
+  std::ranges::sort(*survivors, {}, [&](const Survivor& survivor) {
+    return std::pair(is_batch(survivor), !survivor.partition().member.owns_reservation);
+  });
+  const auto first_batch = std::ranges::find_if(*survivors, is_batch);
+  for (const std::span part : {std::span(survivors->begin(), first_batch), std::span(first_batch, survivors->end())}) {
+    FARFENCE_TRY(take_over(part, before_taking_over));
+    serve_again(part);
+  }
   state_.note_examination();
-  // The other cores are for the faults.
-  run_side_by_side(survivors->size(), usable_cores() / 2,
-                   [&](size_t index) { rebuild((*survivors)[index]); });
+  rebuild(*survivors);
   for (RecordFile& record : ended) {
     Replicas replicas(std::move(record.mapping), std::move(record.file), services_.fleet);
     bury(replicas);
@@ -118,23 +120,18 @@ Result<> ProcessTable::restore(
   return {};
 }
 
-// Each is served as soon as it is taken over, so services go first, and the smallest of them. An owner must
-// join before its relatives.
-Result<> ProcessTable::serve_again(
+// It waits for no process.
+Result<> ProcessTable::take_over(
     std::span<Survivor> survivors,
     const std::function<void(int, const std::shared_ptr<Run>&)>& before_taking_over) {
-  std::ranges::sort(survivors, {}, [](const Survivor& survivor) {
-    const PartitionRecord& record = survivor.partition();
-    return std::tuple(!survivor.run->terms.latency_class, !record.member.owns_reservation,
-                      record.stored_pages.load());
-  });
+  const Mapping::Stock stock(survivors.size() * kTableBytes);
   std::vector<std::promise<void>> joined(survivors.size());
   std::vector<std::future<void>> relative_joined;
   std::map<const Run*, std::future<void>> latest;
   for (size_t index = 0; index < joined.size(); ++index)
     relative_joined.push_back(std::exchange(latest[survivors[index].run.get()], joined[index].get_future()));
   std::vector<Result<>> outcomes(joined.size());
-  run_side_by_side(joined.size(), usable_cores(), [&](size_t index) {
+  run_side_by_side(joined.size(), [&](size_t index) {
     Survivor& survivor = survivors[index];
     const int pid = survivor.partition().client.pid;
     const Result<> outcome = take_over(survivor, [&] {
@@ -144,25 +141,44 @@ Result<> ProcessTable::serve_again(
     if (relative_joined[index].valid()) relative_joined[index].wait();  // It may have been given up sooner.
     joined[index].set_value();
     if (!outcome) outcomes[index] = fail("cannot take over process {}: {}", pid, outcome.error());
-    if (survivor.process && !survivor.is_stuck) survivor.process->take_over(*survivor.leftovers.get());
   });
   for (const Result<>& outcome : outcomes) FARFENCE_TRY(outcome);
   return {};
 }
 
-// However long the process is stuck, the fleet knows its copies on return.
-void ProcessTable::rebuild(const Survivor& survivor) {
-  if (!survivor.process) return;
-  if (survivor.is_stuck) {
-    const SideThread meanwhile([process = survivor.process, leftovers = survivor.leftovers] {
-      if (!leftovers.get()) return;
-      process->take_over(*leftovers.get());
-      process->rebuild();
+void ProcessTable::serve_again(std::span<Survivor> survivors) const {
+  std::vector<std::function<void()>> tasks;
+  for (Survivor& survivor : survivors) {
+    if (!survivor.process) continue;
+    const auto is_served = std::make_shared<std::promise<bool>>();
+    survivor.is_served = is_served->get_future();
+    tasks.emplace_back([is_served, process = survivor.process, leftovers = std::move(survivor.leftovers),
+                        &remains = state_.remains()]() mutable {
+      const bool lives = complete(leftovers, *process, remains);
+      if (lives) process->take_over(leftovers);
+      is_served->set_value(lives);
     });
-  } else {
-    begin_on_the_side([process = survivor.process] { process->rebuild(); });
   }
-  survivor.process->restore_copies();
+  run_on_the_side(std::move(tasks), restoring_threads(), kStuckAfter);
+  for (const Survivor& survivor : survivors) {
+    if (survivor.process && survivor.is_served.wait_for(0s) != std::future_status::ready)
+      spdlog::warn("process {} cannot be examined, and waits until it can", survivor.process->pid());
+  }
+}
+
+// However long a process is stuck, the fleet knows its copies on return.
+void ProcessTable::rebuild(std::span<const Survivor> survivors) {
+  std::vector<std::function<void()>> tasks;
+  for (const Survivor& survivor : survivors) {
+    if (!survivor.process) continue;
+    tasks.emplace_back([process = survivor.process, is_served = survivor.is_served] {
+      if (is_served.get()) process->rebuild();
+    });
+  }
+  run_on_the_side(std::move(tasks), usable_cores() / 2, kStuckAfter);  // The other cores are for the faults.
+  for (const Survivor& survivor : survivors) {
+    if (survivor.process) survivor.process->restore_copies();
+  }
 }
 
 Result<std::vector<ProcessTable::Survivor>> ProcessTable::find_survivors(std::vector<RecordFile>& ended) {
@@ -243,33 +259,27 @@ Result<> ProcessTable::take_over(Survivor& survivor, const std::function<void()>
     return {};
   }
 
-  auto arena = std::move((*retaken)->arena);
-  const uint64_t kib_of_memory = number_in(fmt::format("/proc/{}/status", evictor.tid), "RssAnon:");
-  const Leftovers first_look =
-      Leftovers::in((*retaken)->link.channel(), (kib_of_memory / (kPageBytes >> 10)) + channel::kOutboxSlots);
-  survivor.leftovers = begin_on_the_side([first_look, client, arena, &remains = state_.remains()] {
-    return complete(first_look, client, *arena, remains);
-  });
-  survivor.is_stuck = survivor.leftovers.wait_for(0s) != std::future_status::ready;
   auto task = Task::process(client.pid);
-  if (evictor.is_ending() || (!survivor.is_stuck && !survivor.leftovers.get())) {
+  const uint64_t kib_of_memory = number_in(fmt::format("/proc/{}/status", evictor.tid), "RssAnon:");
+  if (evictor.is_ending()) {
     bury(*replicas);
     return {};
   }
   FARFENCE_TRY(task);
+  Leftovers& leftovers = survivor.leftovers =
+      Leftovers::in((*retaken)->link.channel(), (kib_of_memory / (kPageBytes >> 10)) + channel::kOutboxSlots);
+  if (leftovers.frames == 0) leftovers.frames = replicas->record.member.inherited_debt;  // A newborn child.
   before_joining();
-  auto process = ServedProcess::make(
-      services_, {.run = survivor.run,
-                  .replicas = std::move(replicas),
-                  .arena = std::move(arena),
-                  .link = std::move((*retaken)->link),
-                  .pid = client.pid,
-                  .taking_over = true,
-                  .frames_taken_over = (survivor.is_stuck ? first_look : *survivor.leftovers.get()).frames});
+  auto process = ServedProcess::make(services_, {.run = survivor.run,
+                                                 .replicas = std::move(replicas),
+                                                 .arena = std::move((*retaken)->arena),
+                                                 .link = std::move((*retaken)->link),
+                                                 .pid = client.pid,
+                                                 .taking_over = true,
+                                                 .frames_taken_over = leftovers.frames});
   FARFENCE_TRY(process);
   (*process)->set_process(client.pid, std::move(task->pidfd));
   FARFENCE_TRY(watch({.pidfd = std::move(evictor.pidfd), .process = *process}));
-  if (survivor.is_stuck) spdlog::warn("process {} cannot be examined, and waits until it can", client.pid);
   survivor.process = std::move(*process);
   return {};
 } catch (const std::bad_alloc&) {
