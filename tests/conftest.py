@@ -1,5 +1,6 @@
 """Fixtures for every test on real processes."""
 
+import contextlib
 import os
 
 import pytest
@@ -27,10 +28,13 @@ def make_cluster(request):
         return clusters[-1]
 
     yield make
-    for made in clusters:
-        with made:
+    with contextlib.ExitStack() as closing:
+        for made in reversed(clusters):
+            closing.enter_context(made)
+        for made in clusters:
             for name, log in made.logs().items():
                 print(f"--- {name}", *log.splitlines()[-20:], sep="\n")
+            made.check_takeovers()
 
 
 @pytest.fixture

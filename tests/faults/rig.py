@@ -12,7 +12,8 @@ from pathlib import Path
 
 import store
 from check import Verdict, has_all_copies, has_two_copies
-from local_cluster import FARFENCE, STARVED, Cluster, MiB, execute, farfence, flags, in_a_test, make_keys, wait_until
+from local_cluster import (FARFENCE, STARVED, Cluster, MiB, children_of, execute, farfence, flags, in_a_test,
+                           make_keys, process_state, wait_until)
 from record import CLIENTS, PATIENCE, Recorder, Sampler, await_ok, sample_status
 from room import GRACE
 
@@ -140,13 +141,15 @@ class Rig(Cluster):
         self._options[name].update(options)
 
     def wrap(self, name, words):
-        """Its next starts go through that command, which must exec the daemon."""
+        """Its next starts go through that command, which must exec the daemon. A host then has no successor."""
         self._wrappers[name] = words
 
     def command_of(self, name, **changes):
         options = {"name": name, "listen": self.address(name), "link": self._link, "inject_link": self._link,
                    "inject_latency": self._latency, **self._options[name], **changes}
         role = "donor" if name in self.donors else "host"
+        if role == "host" and self._wrappers.get(name):
+            options.setdefault("no_successor", True)
         return [*self._wrappers.get(name, []), FARFENCE, role, *self._fleet_flags(), *flags(**options)]
 
     def daemon(self, name):
@@ -172,15 +175,29 @@ class Rig(Cluster):
         wait_until(lambda: self.logs()[donor].count("listens on") > starts)
 
     def pid(self, name):
+        """The daemon's."""
+        started = self.supervisor(name)
+        return (children_of(started) or [started])[0] if self._is_supervised(name) else started
+
+    def supervisor(self, name):
         assert self._daemons[name].poll() is None, f"{name} ended with status {self._daemons[name].returncode}"
         return self._daemons[name].pid
 
+    def _is_supervised(self, name):
+        return name in self.hosts and "--no-successor" not in self._daemons[name].args
+
     def kill(self, *names, signal_number=signal.SIGKILL):
+        family = []
         for name in names:
             self._killed.add(self._daemons[name])
-            os.kill(self.pid(name), signal_number)
+            if self._is_supervised(name) and signal_number == signal.SIGKILL:
+                family += children_of(self.supervisor(name))
+                os.killpg(self.supervisor(name), signal_number)
+            else:
+                os.kill(self.supervisor(name), signal_number)
         for name in names:
             self.await_exit(name)
+        wait_until(lambda: not any(map(process_state, family)), PATIENCE, what="the daemon to end")
 
     def pause(self, name):
         self._paused.add(name)
@@ -378,6 +395,7 @@ class Rig(Cluster):
         for recorder in self.running():
             recorder.finish()
         self.status()
+        self.check_takeovers()
         verdict = Verdict(self.record, **allowances)
         print(verdict)
         assert not verdict.broken, verdict.broken

@@ -1,5 +1,6 @@
 """Drives a real cluster through the `farfence` command. Needs no pytest, so that scripts can use it too."""
 
+import collections
 import contextlib
 import json
 import os
@@ -97,6 +98,13 @@ def process_state(pid):
         return None
 
 
+def children_of(pid):
+    """Of its first thread, the oldest first."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return [int(child) for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
+    return []
+
+
 KEY_FILES = {"key", "admission.key", "donor.key", "operator.key", "operators"}
 
 
@@ -123,6 +131,7 @@ class Cluster:
         self.dir.chmod(0o755)
         self._programs = []
         self._pids = {}
+        self._takeovers = collections.Counter()  # That were asked for, by host.
         self.run_options = {}  # For every `farfence run`.
         if self.TESTS_UNBACKED and in_a_test():
             options.setdefault("unbacked", True)
@@ -213,19 +222,58 @@ class Cluster:
         assert self._pids[name], f"{name} is not running"
         return self._pids[name]
 
+    def supervisor(self, name):
+        """The process that was started as the node. For a donor, that is the daemon itself."""
+        return os.getsid(self.pid(name))
+
     def kill(self, name, signal_number=signal.SIGKILL):
-        pid = self.pid(name)
-        os.kill(pid, signal_number)
-        wait_until(lambda: process_state(pid) is None, what=f"{name} to end")
+        """It stays dead, as a paused node stays paused."""
+        pid = self.supervisor(name)
+        family = [pid, self.pid(name)]
+        if name.startswith("host") and signal_number == signal.SIGKILL:
+            os.killpg(pid, signal_number)
+        else:
+            os.kill(pid, signal_number)
+        wait_until(lambda: not any(map(process_state, family)), what=f"{name} to end")
         del self._pids[name]
 
     def pause(self, name):
+        self._signal_whole(name, signal.SIGSTOP)
         pid = self.pid(name)
-        os.kill(pid, signal.SIGSTOP)
         wait_until(lambda: process_state(pid) == "T", what=f"{name} to stop")
 
     def resume(self, name):
-        os.kill(self.pid(name), signal.SIGCONT)
+        self._signal_whole(name, signal.SIGCONT)
+
+    def _signal_whole(self, name, signal_number):
+        pid = self.supervisor(name)
+        send = os.killpg if name.startswith("host") else os.kill
+        send(pid, signal_number)
+
+    def replace_daemon(self, host, signal_number=signal.SIGKILL):
+        """Sends the daemon alone that signal, or its supervisor SIGUSR2. Returns when the daemon has ended."""
+        supervisor = self.supervisor(host)
+        wait_until(lambda: self.successor(host), what="a successor")
+        daemon = children_of(supervisor)[0]
+        self.expect_takeover(host)
+        os.kill(supervisor if signal_number == signal.SIGUSR2 else daemon, signal_number)
+        wait_until(lambda: daemon not in children_of(supervisor), what="the daemon to end")
+        self._pids[host] = children_of(supervisor)[0]
+
+    def successor(self, host):
+        """Its pid, if it is ready."""
+        names = read_unless_gone(children_of(self.supervisor(host)),
+                                 lambda pid: (pid, Path(f"/proc/{pid}/comm").read_text()))
+        return next((pid for pid, name in names if name == "farfence-next\n"), None)
+
+    def expect_takeover(self, host):
+        self._takeovers[host] += 1
+
+    def check_takeovers(self):
+        """A successor would hide that a daemon has crashed or hung."""
+        for name, log in self.logs().items():
+            ends = [line for line in log.splitlines() if "and its successor takes over" in line]
+            assert len(ends) <= self._takeovers[name], f"{name}: {ends}"
 
     def restart(self, name, empty=False):
         """Kills the node, then starts every node that is not running."""

@@ -137,6 +137,10 @@ class PageTable {
   // After a takeover. So many frames count as held, for pages that are mapped and have yet to be recovered.
   void expect_unrecovered(uint64_t pages);
   [[nodiscard]] uint64_t unrecovered_pages() const { return unrecovered_pages_; }
+  void prepare(Extent extent) {
+    touch_for_writing(word_of(first_page_of(extent)));
+    touch_for_writing(held_in(extent));
+  }
   // Before the version is used of a page whose extent may be unrecovered.
   void restore_copies_of(Page page) { map_.restore(extent_of(page)); }
 

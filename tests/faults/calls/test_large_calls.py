@@ -76,7 +76,6 @@ def test_a_large_fork_beside_a_writer_gives_the_memory_of_one_instant(make_rig):
 
 def test_the_daemon_dies_before_it_has_entered_a_childs_pages(make_rig):
     rig, program = start(make_rig, 128, 1 << 12, limit="256M")
+    rig.expect_takeover("host0")
     assert ask(program, f"fork({rig.pid('host0')})") == "killed"
-    rig.await_exit("host0")
-    rig.start_node("host0")
     assert next_line(program) == ALL_RIGHT

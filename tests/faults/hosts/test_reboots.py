@@ -42,8 +42,9 @@ def stop_as_systemd_does(rig, system_state):
     systemctl.write_text(f'#!/bin/sh\ntest "$*" = is-system-running && echo {system_state}')
     systemctl.chmod(0o755)
     command = re.search("^ExecStop=-(.*)", UNIT.read_text(), re.MULTILINE)[1].replace("$$", "$")
-    execute(["sh", "-c", command], env={"PATH": f"{rig.dir}:/usr/bin:/bin", "MAINPID": str(rig.pid("host0"))})
-    os.kill(rig.pid("host0"), signal.SIGTERM)
+    main = rig.supervisor("host0")
+    execute(["sh", "-c", command], env={"PATH": f"{rig.dir}:/usr/bin:/bin", "MAINPID": str(main)})
+    os.kill(main, signal.SIGTERM)
 
 
 def command_to_free_boots(rig):
@@ -69,7 +70,7 @@ def test_a_daemon_that_is_stopped_with_its_programs_leaves_no_page(rig):
     for program in programs:
         program.kill()
     rig._filter([f"{rig._between(['host0'], rig.donors)} udp dport != 7400 numgen inc mod 3 == 0 drop;"])
-    os.kill(rig.pid("host0"), signal.SIGTERM)
+    os.killpg(rig.supervisor("host0"), signal.SIGTERM)
     rig.resume("host0")
     assert rig.await_exit("host0") == 0
     assert rig.status_of_all_donors()["committed_bytes"] == 0

@@ -71,7 +71,7 @@ def test_the_daemon_is_killed_while_it_gives_the_names_back(rig, link):
     rig.kill("host0")
     befall(rig, "deleted and copied back")
     strace = ["strace", "--output=/dev/null", f"--inject=rename:signal=KILL:when={link}"]
-    assert execute([*strace, *rig.command_of("host0")], check=False).returncode == -signal.SIGKILL
+    assert execute([*strace, *rig.command_of("host0", no_successor=True)], check=False).returncode == -signal.SIGKILL
     assert start_host(rig) is None
     check_all(rig, programs)
 

@@ -11,7 +11,7 @@ def test_it_waits_for_a_donor_that_is_restarting(make_rig):
     rig = make_rig()
     recorder = rig.recorder()
     rig.kill("donor0", signal_number=signal.SIGTERM)
-    os.kill(rig.pid("host0"), signal.SIGUSR1)
+    os.kill(rig.supervisor("host0"), signal.SIGUSR1)
     recorder.kill()
     wait_until(lambda: not list(rig.memory.glob("host0.state/partition-*")))
     time.sleep(1)  # A daemon that does not wait is gone in 0.15 s.

@@ -66,7 +66,8 @@ def test_the_state_moves_out_from_under_a_running_container(exposed):
 @pytest.mark.parametrize("call", ["unlink", "symlink", "renameat2", "fsync"])
 def test_a_daemon_is_killed_at_each_step(exposed, call):
     strace = ["strace", "--output=/dev/null", f"--inject={call}:signal=KILL"]
-    assert execute([*strace, *exposed.command_of("host0")], check=False).returncode == -signal.SIGKILL
+    daemon = exposed.command_of("host0", no_successor=True)
+    assert execute([*strace, *daemon], check=False).returncode == -signal.SIGKILL
     execute([*exposed.command_of("host0"), "--check-config"])
     assert start_host(exposed) is None
     check_is_hidden_and_whole(exposed)

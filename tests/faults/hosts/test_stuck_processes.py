@@ -38,7 +38,7 @@ def is_served(forker):
 
 def test_stuck_processes_hold_up_no_fork_command_or_restart(make_rig):
     mount_disk()
-    rig = make_rig(donors=2, cache="32M")
+    rig = make_rig(donors=2, cache="32M", no_successor=True)
     forker = shell(rig, "forker")
     stuck = [CLIENTS / "stuck", "/mnt/file"]
     bystander, idle, writing = rig.spawn(stuck), rig.start(stuck, limit="1M"), rig.start(stuck, limit="1M")

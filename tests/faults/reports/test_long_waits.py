@@ -94,6 +94,12 @@ def has_unread_fault(pid):
     return False
 
 
+@pytest.fixture
+def rig(make_rig):
+    """A supervisor would replace a daemon whose threads are frozen."""
+    return make_rig(donors=4, no_successor=True)
+
+
 def await_calm(rig):
     rig.wait_for(lambda status: status["health"] == "ok")
 

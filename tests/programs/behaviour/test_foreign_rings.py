@@ -52,7 +52,8 @@ def test_nor_does_a_guard_region_by_ring(cluster):
     assert outcome.stdout in ("Success\n", "Permission denied\n") or "io_uring" in outcome.stderr, outcome.stdout
 
 
-def test_nor_does_a_discard_whose_report_the_daemon_has_read_as_it_dies(cluster):
+def test_nor_does_a_discard_whose_report_the_daemon_has_read_as_it_dies(make_cluster):
+    cluster = make_cluster(cache="64M", donor_size="1G", host_option="no-successor=true")  # The test ends it.
     program = cluster.spawn([PROGRAM, "later"], env=cluster.env(), stderr=subprocess.PIPE)
     assert program.stdout.readline() == "ready\n"
     tracer = cluster.spawn(["strace", "-f", "-o", os.devnull, "-p", cluster.pid("host0"),

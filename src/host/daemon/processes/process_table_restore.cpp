@@ -100,7 +100,8 @@ Result<> ProcessTable::restore(
     return std::pair(is_batch(survivor), !survivor.partition().member.owns_reservation);
   });
   const auto first_batch = std::ranges::find_if(*survivors, is_batch);
-  for (const std::span part : {std::span(survivors->begin(), first_batch), std::span(first_batch, survivors->end())}) {
+  for (const std::span part :
+       {std::span(survivors->begin(), first_batch), std::span(first_batch, survivors->end())}) {
     FARFENCE_TRY(take_over(part, before_taking_over));
     serve_again(part);
   }

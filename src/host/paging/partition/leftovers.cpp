@@ -14,18 +14,13 @@ Leftovers Leftovers::in(const channel::Channel& channel, uint64_t most_frames) {
 }
 
 bool Leftovers::complete(ResidentIn resident_in) {
-  const bool uncounted = frames == 0;  // As a child of fork is at first.
-  const auto all = resident_in({0, uncounted ? kArenaPages : 1});
-  if (!all) return false;
+  if (!resident_in({0, 1})) return false;
   resident_in_outbox.clear();
   for (const Page page : in_outbox) {
     const auto runs = resident_in({page, 1});
     if (!runs) return false;
     std::ranges::copy(*runs, std::back_inserter(resident_in_outbox));
   }
-  if (!uncounted) return true;
-  frames = in_outbox.size();
-  for (const ResidentRun& run : *all) frames += run.zeros && !run.dirty ? 0 : run.pages.count;
   return true;
 }
 

@@ -28,6 +28,7 @@ uint64_t enter_extent(PartitionCore& core, Extent extent, std::span<const Reside
   table.unrecovered.erase(extent);
   if (own.empty()) return 0;
 
+  table.prepare(extent);
   const SparsePages::Bits known = table.unrecovered.known_in(extent);
   uint64_t count = 0;
   for (const auto& [pages, unprotected, zeros] : own) {
