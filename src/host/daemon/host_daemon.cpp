@@ -122,20 +122,6 @@ void leave_donors(const ProcessTable& processes, Fleet& fleet) {
   std::_Exit(EXIT_FAILURE);
 }
 
-struct Entrances {
-  std::unique_ptr<OperatorsPort> port;
-  Fd socket;
-};
-
-Result<Entrances> claim_entrances(const HostOptions& options, const Remains& remains, bool programs_wait) {
-  remains.await_exit();
-  auto port = OperatorsPort::claim(options.listen, remains, programs_wait);
-  FARFENCE_TRY(port);
-  auto socket = Door::listen_at(options.socket_path, remains);
-  FARFENCE_TRY(socket);
-  return Entrances{std::move(*port), std::move(*socket)};
-}
-
 Places places_of(const HostOptions& options) {
   return {options.identity_dir, options.state_dir, options.listen, options.socket_path,
           !options.cluster_keys.trust().takes_any_donor()};
@@ -145,12 +131,13 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                const std::function<void(Address)>& on_ready) {
   auto recorded = recorded_runs(options.state_dir);
   FARFENCE_TRY(recorded);
-  // Faults need neither, so they do not wait for a dying daemon to let go of its own.
-  const bool comes_early = state.remains().are_exiting();
-  const bool programs_wait = !recorded->empty();
-  Result<Entrances> entrances;
-  if (!comes_early) entrances = claim_entrances(options, state.remains(), programs_wait);
-  FARFENCE_TRY(entrances);
+  // Programs do not need it, so they do not wait for a dying daemon to let go of it.
+  const auto claim_port = [&, programs_wait = !recorded->empty()] {
+    state.remains().await_exit();
+    return OperatorsPort::claim(options.listen, state.remains(), programs_wait);
+  };
+  auto operators_port = state.remains().are_exiting() ? nullptr : claim_port();
+  FARFENCE_TRY(operators_port);
   const auto port = caller.open_port();
   FARFENCE_TRY(port);
   Bell fleet_bell;
@@ -188,7 +175,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   Admission admission(runs, processes, fleet.reservations, controller_bell, options.user_reserve_limit_bytes,
                       std::bind_front(&MemoryCgroups::await_room, &cgroups),
                       std::bind_front(&MemoryCgroups::check, &cgroups));
-  fleet.set_own_address(comes_early ? options.listen : entrances->port->address());
+  fleet.set_own_address(*operators_port ? (*operators_port)->address() : options.listen);
   const auto watcher =
       keep_ticking("fleet", fleet_bell, (*port)->fd(), [&, announced = uint64_t{0}]() mutable {
         const VitalStep step;
@@ -219,16 +206,15 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
     spdlog::error("{}", outcome.error());
     leave_at_once(state, EXIT_FAILURE);
   };
+  // A process may fork as soon as it is taken over, and its child must find the socket.
+  auto socket = Door::listen_at(options.socket_path, state.remains());
+  FARFENCE_TRY(socket);
   require(processes.restore(std::move(*recorded), [&](int pid, const std::shared_ptr<Run>& run) {
     cgroups.take_in({pid, cache_of(run)});
   }));
 
-  if (comes_early) entrances = claim_entrances(options, state.remains(), programs_wait);
-  require(entrances);
-  const Address address = entrances->port->address();
-  fleet.set_own_address(address);
   options.drop_outdated_changes();
-  AttachWaits waits(entrances->socket.get());
+  AttachWaits waits(socket->get());
   Sampler sampler(processes);
   StallWatch stalls(processes, sampler, (*threads)->pools(), fleet, caller);
   const HostParts parts{options,   public_key_of(state.identity_key()),
@@ -238,8 +224,6 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                         caller,    sampler,
                         waits,     stalls,
                         cgroups};
-  require(entrances->port->serve(options.cluster_keys, state.identity_key(), options.operators_file,
-                                 std::bind_front(answer_command, parts)));
   fleet.finish_restoring();
   const auto resolver =
       net::keep_resolving(options.seed_names, [&](Address seed) { fleet.discovery.add_seed(seed); });
@@ -265,7 +249,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   const auto unpaged_watcher =
       keep_ticking("unpaged", unpaged_bell, -1, [&] { return unpaged.tick(clock_now()); });
   const auto door =
-      Door::open(std::move(entrances->socket), {admission, processes, cgroups, waits, runs.refusals()});
+      Door::open(std::move(*socket), {admission, processes, cgroups, waits, runs.refusals()});
   require(door);
   runs.finish_restoring();
   runs.update_records();
@@ -278,6 +262,13 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   const auto user_finder =
       options.lacks_users ? keep_ticking("users", users_bell, -1, look_for_users) : std::jthread();
 
+  if (!*operators_port) operators_port = claim_port();
+  require(operators_port);
+  const Address address = (*operators_port)->address();
+  fleet.set_own_address(address);
+  require((*operators_port)
+              ->serve(options.cluster_keys, state.identity_key(), options.operators_file,
+                      std::bind_front(answer_command, parts)));
   on_ready(address);
   spdlog::info("host listens on {} with {} of cache; took over {} processes", address,
                format_size(options.cache.bytes), processes.list().size());

@@ -46,12 +46,12 @@ std::optional<uint64_t> userfaultfd_called_by(const fs::path& thread) {
 }  // namespace
 
 bool Remains::add(int pid) {
+  if (include(pid)) return true;
   const fs::path process = fmt::format("/proc/{}", pid);
   const Fd first_thread = open_pidfd(pid, kernel::kPidfdThread);
   if (!first_thread ||
       !(has_pending_kill(process, "ShdPnd:") || is_killed(process) || is_exiting(first_thread)))
     return false;
-  if (std::ranges::count(processes_, pid) != 0) return true;
   for (Duration rest = 50us; !add_if_dead(process); rest = std::min<Duration>(rest + (rest / 4), 10ms))
     std::this_thread::sleep_for(rest);
   processes_.push_back(pid);

@@ -6,6 +6,7 @@
 // change their processes' pages, and do nothing else.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <filesystem>
 #include <vector>
@@ -21,6 +22,7 @@ class Remains {
   bool add(int pid);
 
   [[nodiscard]] bool any() const { return !calls_.empty(); }
+  [[nodiscard]] bool include(int pid) const { return std::ranges::count(processes_, pid) != 0; }
   // Some thread has yet to let go of the descriptors, and soon will.
   [[nodiscard]] bool are_exiting() const;
   void await_exit() const;

@@ -58,9 +58,9 @@ def test_a_daemon_that_hangs_is_killed_before_its_successor_serves(rig, threads)
         assert job.ask("read") == 0
     else:
         with stopped(old, threads):
+            wait_until(lambda: starts(rig) == 2)
             assert job.ask("read") == 0
-    wait_until(lambda: process_state(old) is None)
-    assert f"daemon {old} hangs" in rig.logs()["host0"]
+    wait_until(lambda: process_state(old) is None and f"daemon {old} hangs" in rig.logs()["host0"])
 
 
 def test_a_daemon_that_is_paused_with_its_supervisor_is_kept(rig):

@@ -31,6 +31,13 @@ bool watch(const Fd& epoll, int socket, uint32_t events) {
   return epoll_ctl(epoll.get(), EPOLL_CTL_ADD, socket, &event) == 0;
 }
 
+int listener_of(const Fd& connected) {
+  ucred listener{};
+  socklen_t size = sizeof listener;
+  getsockopt(connected.get(), SOL_SOCKET, SO_PEERCRED, &listener, &size);
+  return listener.pid;
+}
+
 // Their callers then come to the next daemon.
 void hang_up_on_callers(const Remains& remains, const std::filesystem::path& path) {
   for (const Fd& socket : remains.sockets()) {
@@ -54,7 +61,7 @@ Result<Fd> Door::listen_at(const std::filesystem::path& path, const Remains& rem
   const auto* name = reinterpret_cast<const sockaddr*>(&address);
   hang_up_on_callers(remains, path);
   if (const Fd probe(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
-      connect(probe.get(), name, sizeof address) == 0) {
+      connect(probe.get(), name, sizeof address) == 0 && !remains.include(listener_of(probe))) {
     return fail("another host daemon is serving {}", path.string());
   }
   std::error_code reported_by_bind;
