@@ -3,6 +3,7 @@
 SOAK_SEEDS="2 3 4" chooses the orders, SOAK_SECONDS how long each lasts, and pytest's -k the fleets.
 """
 
+import itertools
 import os
 import random
 import signal
@@ -31,6 +32,8 @@ FLEETS = {
     "unequal_and_full": {"donors": 5, "donor_mib": [768, 512, 512, 384, 256], "domains": list("abbcd"), "room_mib": 56},
     "small_caches": {"cache": "16M"},
 }
+TAKEOVERS = itertools.cycle(turn for way in (signal.SIGKILL, signal.SIGUSR2, signal.SIGTERM)
+                            for host in ("host0", "host1") for turn in (None, None, (host, way)))
 
 
 def start_recorders(rig):
@@ -58,7 +61,9 @@ def fill_all_but(rig, mib):
 
 
 def disturb(rig, dice, working):
-    """Like hinder, with more kinds."""
+    """Like hinder, with more kinds. Every third begins in the middle of a takeover, if a successor is ready."""
+    if (takeover := next(TAKEOVERS)) and rig.successor(takeover[0]):
+        rig.replace_daemon(*takeover)
     kind = dice.choice(["garble", "stop", "drain", *["hinder"] * 6])
     if kind == "garble":
         rig.garble([dice.randrange(most) for most in (64, 256, 1400, 4096, 30000)], percent=5)

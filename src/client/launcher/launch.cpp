@@ -8,10 +8,13 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
+#include <chrono>
+#include <cstdio>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <sstream>
+#include <thread>
 
 #include "base/file_mark.h"
 #include "base/memory_limit.h"
@@ -110,6 +113,22 @@ bool starts_small(const channel::RunSpec& spec) {
 
 bool has_terms(const Invitation& invitation) { return !invitation.hello.spec.name.view().empty(); }
 
+// A daemon leaves its socket behind, so where there is none, no daemon is restarting. It lacks one only for a
+// moment, as it makes its own.
+MaybeFailure greet_patiently(const Invitation& invitation) {
+  using namespace std::chrono_literals;
+  const auto began = std::chrono::steady_clock::now();
+  for (bool has_said_so = false, had_socket = true;; std::this_thread::sleep_for(10ms)) {
+    MaybeFailure failure = DaemonSocket().greet(invitation, {});
+    if (!failure || failure->error != FARFENCE_ERROR_UNREACHABLE) return failure;
+    const bool has_socket = access(invitation.socket.sun_path, F_OK) == 0;
+    const auto waited = std::chrono::steady_clock::now() - began;
+    if ((!std::exchange(had_socket, has_socket) && !has_socket) || waited > 30s) return failure;
+    if (waited > 200ms && !std::exchange(has_said_so, true))
+      std::fprintf(stderr, "farfence: %s; waiting for it, for up to 30 s\n", failure->reason.c_str());
+  }
+}
+
 MaybeFailure open_run(Invitation invitation) {
   const channel::RunSpec& spec = invitation.hello.spec;
   MaybeFailure failure = check_no_ring_is_open();
@@ -117,7 +136,7 @@ MaybeFailure open_run(Invitation invitation) {
   if (!failure && starts_small(spec)) failure = try_calls_of_attaching();
   invitation.hello.purpose = channel::Purpose::open_run;
   invitation.hello.standard_error = mark_of_file(STDERR_FILENO);
-  return failure || !has_terms(invitation) ? failure : DaemonSocket().greet(invitation, {});
+  return failure || !has_terms(invitation) ? failure : greet_patiently(invitation);
 }
 
 void invite(const Invitation& invitation, const std::string& library, const Prospect& program) {

@@ -248,8 +248,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   Bell unpaged_bell;
   const auto unpaged_watcher =
       keep_ticking("unpaged", unpaged_bell, -1, [&] { return unpaged.tick(clock_now()); });
-  const auto door =
-      Door::open(std::move(*socket), {admission, processes, cgroups, waits, runs.refusals()});
+  const auto door = Door::open(std::move(*socket), {admission, processes, cgroups, waits, runs.refusals()});
   require(door);
   runs.finish_restoring();
   runs.update_records();

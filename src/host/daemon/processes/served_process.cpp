@@ -252,13 +252,15 @@ void ServedProcess::set_watched(bool watched) {
 
 void ServedProcess::signal_faults(const Pool& pool) {
   const std::lock_guard lock(listening_);
-  signalled_pool_ = &pool;
+  if (std::exchange(signalled_pool_, &pool) != nullptr) {
+    channel::for_each_stripe(origin_.arena->stripes(),
+                             [&](Stripe stripe) { host_.threads.stop_listening(origin_.arena->fd(stripe)); });
+  }
   listen_to(origin_.arena->stripes());
 }
 
 void ServedProcess::listen_to(StripeSet stripes) {
   channel::for_each_stripe(stripes, [&](Stripe stripe) {
-    host_.threads.stop_listening(origin_.arena->fd(stripe));
     host_.threads.listen(*signalled_pool_, origin_.arena->fd(stripe), pooled_.number(), stripe);
   });
 }
