@@ -59,6 +59,22 @@ double miss_quantile(const Json& earlier, const Json& later, double fraction) {
   return lower;
 }
 
+// By kind. A daemon of an earlier release reports none.
+Json waits_between(const Json& earlier, const Json& later, Duration time) {
+  Json rates = later.value("wait_seconds", Json::object());
+  const Json before = earlier.value("wait_seconds", Json::object());
+  for (const auto& [kind, seconds] : rates.items())
+    seconds = std::max(seconds.get<double>() - before.value(kind, 0.0), 0.0) / to_seconds(time);
+  return rates;
+}
+
+std::string longest_wait_of(const Json& row) {
+  constexpr double kLeastShown = 0.005;
+  const Json& rates = row.at("wait_seconds_per_second");
+  const auto longest = std::max_element(rates.begin(), rates.end());
+  return longest != rates.end() && *longest >= kLeastShown ? longest.key() : "-";
+}
+
 // A partition that is new, or whose counters started over, shows no activity until the next frame.
 std::vector<Json> rows_between(const Sample& before, const Sample& after, const char* sort_key) {
   std::vector<Json> rows;
@@ -71,6 +87,7 @@ std::vector<Json> rows_between(const Sample& before, const Sample& after, const 
       const double rise = partition.value(counter, 0.0) - earlier.value(counter, 0.0);
       row[counter + "_per_second"] = std::max(rise, 0.0) / to_seconds(after.taken - before.taken);
     }
+    row["wait_seconds_per_second"] = waits_between(earlier, partition, after.taken - before.taken);
     row["miss_p50_seconds"] = miss_quantile(earlier, partition, 0.5);
     row["miss_p99_seconds"] = miss_quantile(earlier, partition, 0.99);
   }
@@ -120,7 +137,7 @@ void print_frame(std::vector<Json> rows, std::vector<Json> runs, const Sample& s
   say(fmt::format("{} paged process(es), by {}{}", total, order,
                   sample.silent_hosts.empty() ? "" : "; no answer from " + some_of(sample.silent_hosts)));
   Table table({"HOST", "NAME", "CLASS", "PID", "RESERVED", "QUOTA", "RESIDENT", "COMMITTED", "FAULT/s",
-               "WP/s", "MISS/s", "P50", "P99", "READ/s", "USED/s", "WASTED/s", "WRITE/s", "STALL", "LOST"},
+               "WP/s", "MISS/s", "P50", "P99", "READ/s", "USED/s", "WASTED/s", "WRITE/s", "STALL", "MOSTLY", "LOST"},
               3);
   for (const Json& row : rows) {
     const auto whole = [&](const char* key) { return fmt::format("{:.0f}", row.at(key).get<double>()); };
@@ -136,7 +153,7 @@ void print_frame(std::vector<Json> rows, std::vector<Json> runs, const Sample& s
                time("miss_p99_seconds"), whole("pages_read_per_second"), whole("pages_ahead_used_per_second"),
                whole("pages_ahead_wasted_per_second"), whole("pages_written_per_second"),
                fmt::format("{:.0f}%", 100 * row.at("stall_seconds_per_second").get<double>()),
-               size_of(row, "lost_bytes")});
+               longest_wait_of(row), size_of(row, "lost_bytes")});
   }
   table.print();
   print_runs(runs);

@@ -61,7 +61,7 @@ constexpr auto kPartitionMetrics = std::to_array<Metric>({
     {"write_protect_faults", "partition_write_protect_faults_total",
      "First writes to pages that were cached clean."},
     {"misses", "partition_misses_total", "Pages waited for from a donor."},
-    {"stall_seconds", "partition_stall_seconds_total", "Time that threads waited for pages."},
+    {"stall_seconds", "partition_stall_seconds_total", "Time that threads waited for farfence."},
     {"pages_read", "partition_read_pages_total", "Pages read from donors."},
     {"pages_ahead_used", "partition_read_ahead_used_pages_total", "Pages read ahead and used, as estimated."},
     {"pages_ahead_wasted", "partition_read_ahead_wasted_pages_total",
@@ -69,6 +69,8 @@ constexpr auto kPartitionMetrics = std::to_array<Metric>({
     {"pages_written", "partition_written_pages_total", "Pages written to donors."},
 });
 
+constexpr Metric kPartitionWaits{"wait_seconds", "partition_wait_seconds_total",
+ "The stall, by what the threads were doing."};
 constexpr Metric kServiceWaits{"service_wait_seconds", "host_service_wait_seconds_total",
                                "Time that services' threads waited."};
 constexpr Metric kHostSaturation{"saturated_seconds", "host_saturated_seconds_total",
@@ -111,7 +113,7 @@ class Exposition {
         .Register(registry_)
         .Add(labels, bounds.get<std::vector<double>>())
         .ObserveMultiple(partition.at("miss_counts").get<std::vector<double>>(),
-                         partition.at("stall_seconds"));
+                         partition.value("/wait_seconds/miss"_json_pointer, partition.at("stall_seconds")));
   }
 
   [[nodiscard]] std::vector<prometheus::MetricFamily> families() const { return registry_.Collect(); }
@@ -148,6 +150,7 @@ void add_host(Exposition& out, const Json& host) {
           place[std::string("workload_") + label] = printable(partition.value(label, ""));
         out.add("partition_container_processes", "Paged processes in that container and pod.", place, 1);
       }
+      out.add_each(kPartitionWaits, "kind", own, partition);
       out.add_miss_times(own, host.at("miss_bounds_seconds"), partition);
     }
   }
@@ -157,6 +160,7 @@ void add_host(Exposition& out, const Json& host) {
 
 Json counters_of(const Json& partition) {
   Json counters{{"miss_counts", partition.at("miss_counts")}};
+  if (partition.contains(kPartitionWaits.key)) counters[kPartitionWaits.key] = partition.at(kPartitionWaits.key);
   for (const Metric& metric : kPartitionMetrics) {
     if (metric.name.ends_with("_total")) counters[metric.key] = partition.at(metric.key);
   }

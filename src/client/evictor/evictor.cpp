@@ -13,6 +13,7 @@
 #include "client/evictor/last_thread.h"
 #include "client/evictor/later_calls.h"
 #include "client/evictor/sigbus_guard.h"
+#include "client/evictor/timed_wait.h"
 #include "client/os/kernel_files.h"
 #include "client/os/libc_names.h"
 #include "client/traps/call_filter.h"
@@ -81,6 +82,7 @@ MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_addres
 }
 
 void Evictor::run_errand() {
+  const TimedWait wait(*channel_);
   phase_ = on_errand;
   ring();
   while (phase_ == on_errand) sleep_while(phase_, on_errand);

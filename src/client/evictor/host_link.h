@@ -2,6 +2,7 @@
 
 #include "client/evictor/evictor.h"
 #include "client/evictor/refusal_notices.h"
+#include "client/evictor/timed_wait.h"
 #include "client/os/mutex.h"
 
 namespace farfence::client {
@@ -11,6 +12,7 @@ namespace farfence::client {
 struct HostLink {
   // Waits for the answer, if need be until a daemon is back. Its value is left in the mailbox.
   farfence_error call(channel::Call call, PageRange pages = {}) {
+    const TimedWait wait(evictor.channel());
     channel::Mailbox& mailbox = evictor.channel().mailbox;
     mailbox.call = call;
     mailbox.pages = pages;

@@ -85,6 +85,8 @@ void Account::report(const FrameUsage& usage) {
   total_written_.store(usage.total_written, std::memory_order_relaxed);
   total_misses_.store(usage.total_misses, std::memory_order_relaxed);
   total_stall_.store(usage.total_stall, std::memory_order_relaxed);
+  total_beside_misses_.store(usage.total_beside_misses, std::memory_order_relaxed);
+  total_at_any_size_.store(usage.total_at_any_size, std::memory_order_relaxed);
   if (usage.locked < member_.record->locked) member_.record->locked = usage.locked;
 
   constexpr uint64_t kGrowthWorthReporting = 1024;
@@ -135,8 +137,9 @@ uint64_t Account::pages_shared() const {
 }
 
 Account::Stalls Account::take_stalls() {
-  const Stalls before = std::exchange(taken_, {total_misses_, total_stall_});
-  return {taken_.misses - before.misses, taken_.time - before.time};
+  const Stalls before = std::exchange(taken_, {total_misses_, total_stall_, total_beside_misses_, total_at_any_size_});
+  return {taken_.misses - before.misses, taken_.time - before.time, taken_.beside_misses - before.beside_misses,
+ std::max(taken_.at_any_size - before.at_any_size, Duration{})};
 }
 
 }  // namespace farfence::host

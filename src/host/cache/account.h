@@ -67,6 +67,8 @@ class Account final : public FrameAccount {
   struct Stalls {
     uint64_t misses = 0;
     Duration time{};
+    Duration beside_misses{};  // See FrameUsage.
+    Duration at_any_size{};
   };
   // Since the last call.
   Stalls take_stalls();
@@ -97,6 +99,8 @@ class Account final : public FrameAccount {
   std::atomic<uint64_t> total_written_;
   std::atomic<uint64_t> total_misses_;
   std::atomic<Duration> total_stall_;
+  std::atomic<Duration> total_beside_misses_;
+  std::atomic<Duration> total_at_any_size_;
   std::atomic<bool> has_headroom_to_fill_;
   Stalls taken_;
 };

@@ -11,6 +11,7 @@
 #include "host/paging/partition_parts.h"
 #include "host/paging/right_of_way.h"
 #include "host/paging/run_terms.h"
+#include "host/paging/stalls.h"
 
 namespace farfence::host {
 
@@ -138,6 +139,7 @@ struct PlainContext : GatedState {
   std::atomic<uint64_t> write_protect_faults = 0;
   alignas(64) WriteHabits habits;
   ZeroReaders zero_readers;
+  Stalls stalls{channel.own_waits};
 };
 
 }  // namespace farfence::host

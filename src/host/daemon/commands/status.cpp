@@ -27,11 +27,18 @@ using admin::Json;
 using channel::Refusal;
 
 Json counters_in(const PartitionReport& report) {
+  Json by_kind;
+  Duration stall{};
+  for (size_t kind = 0; kind < kStallNames.size(); ++kind) {
+    by_kind[kStallNames[kind]] = to_seconds(report.stalls[kind]);
+    stall += report.stalls[kind];
+  }
   return {{"misses", report.misses},
           {"faults", report.faults},
           {"write_protect_faults", report.write_protect_faults},
           {"miss_counts", report.miss_times.counts},
-          {"stall_seconds", to_seconds(report.stall)},
+          {"stall_seconds", to_seconds(stall)},
+          {"wait_seconds", by_kind},
           {"pages_read", report.pages_read},
           {"pages_ahead_used", report.read_ahead.used},
           {"pages_ahead_wasted", report.read_ahead.wasted},

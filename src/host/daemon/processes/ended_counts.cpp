@@ -17,7 +17,7 @@ void add_counters(PartitionReport& sum, const PartitionReport& one) {
   sum.pages_written += one.pages_written;
   sum.read_ahead.used += one.read_ahead.used;
   sum.read_ahead.wasted += one.read_ahead.wasted;
-  sum.stall += one.stall;
+  std::ranges::transform(sum.stalls, one.stalls, sum.stalls.begin(), std::plus());
   std::ranges::transform(sum.miss_times.counts, one.miss_times.counts, sum.miss_times.counts.begin(),
                          std::plus());
 }

@@ -57,6 +57,9 @@ void PartitionCore::publish(Instant now) {
   context.usage.locked = context.channel.locked_pages;
   context.usage.total_written = context.write_protect_faults;
   context.usage.written = context.table.written_pages();
+  const StallTimes stalls = context.stalls.read();
+  context.usage.total_beside_misses = stalls.of(StallKind::first_write) + stalls.of(StallKind::recall);
+  context.usage.total_at_any_size = stalls.of(StallKind::first_touch) + stalls.of(StallKind::call);
   context.frames.report(context.usage);
   context.review_scanning();
   scans_beside_a_service.set(context.scanning && context.link.urgent_reads_about(now));

@@ -17,7 +17,7 @@ PartitionReport report_of(PartitionCore& core) {
                          .pages_read = core.context.pages_read,
                          .pages_written = core.context.pages_written,
                          .read_ahead = core.context.policy.read_ahead_totals(),
-                         .stall = core.context.miss_times.sum,
+                         .stalls = core.context.stalls.read(),
                          .miss_times = core.context.miss_times,
                          .write_protect_faults = core.context.write_protect_faults,
                          .longest_wait = std::min({Wait{core.room.waiting_since(), "room on the donors"},
@@ -27,6 +27,7 @@ PartitionReport report_of(PartitionCore& core) {
                          .shortage = core.repair.shortage(),
                          .reads_blocked = core.loader.blocked(),
                          .pages_in_doubt = core.repair.in_doubt()};
+  report.stalls.of(StallKind::miss) = core.context.miss_times.sum;
   report.committed_extents = map.tally().count_committed();
   report.three_copy_extents = map.wanted() > kLeastCopies ? report.committed_extents : 0;
   report.extents_by_donors = map.tally().totals().by_donors;

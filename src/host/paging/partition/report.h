@@ -2,6 +2,7 @@
 
 #include "host/cache/page_policy.h"
 #include "host/paging/miss_times.h"
+#include "host/paging/stalls.h"
 #include "host/paging/wait.h"
 #include "host/replicas/extent_totals.h"
 
@@ -26,7 +27,7 @@ struct PartitionReport {
   uint64_t pages_read = 0;
   uint64_t pages_written = 0;
   ReadAheadTotals read_ahead;  // Since this daemon started.
-  Duration stall{};
+  StallTimes stalls{};
   MissTimes miss_times;
   uint64_t write_protect_faults = 0;
   Wait longest_wait;
