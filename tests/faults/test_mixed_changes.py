@@ -98,6 +98,7 @@ def test_mixed_changes(own_network, make_cluster, seed):
         boxed_recorder(rig, runc).do("work")
         rig.recorder(host=1, plain=True, roles="rwsf").do("work")
         rig.recorder(host=1, roles="bb", size=8 * MiB, limit=2 * MiB).do("work")
+        rig.recorder(host=1, plain=True, roles="mmx", size=MiB, limit=3 * MiB, commit="touch").do("work")
         dice = random.Random(seed)
         change_keys_and_delete_files(rig, dice, lambda: hinder(rig, dice))
         rig.verify(refusals=True)

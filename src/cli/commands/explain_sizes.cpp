@@ -15,6 +15,7 @@ using host::Curve;
 
 constexpr uint64_t kMiB = 1 << 20;
 constexpr double kLongestBar = 40;
+constexpr double kLeastSlowdownTold = 1.05;
 constexpr std::array kMultiplesShown{0.25, 0.5, 0.75, 1.0, 1.5, 2.0, 4.0};
 
 // By bytes.
@@ -27,8 +28,11 @@ Curve curve_of(const Json& run, const char* figure) {
 bool has_ended(const Json& run) { return run.contains("ended_seconds_ago"); }
 bool is_measured(const Json& run) { return run.value("measured", true); }
 
-// Null if the curve has not been measured, or no size on it is enough.
+double least_slowdown(const Json& run) { return run.value("least_slowdown", 1.0); }
+
+// The size at which misses add no more. Null if the curve has not been measured, or no size on it is enough.
 Json need_of(const Json& run, double slowdown) {
+  slowdown += least_slowdown(run) - 1;
   const Curve curve = curve_of(run, "slowdown");
   const auto points = curve.points();
   const auto enough =
@@ -42,8 +46,9 @@ Json need_of(const Json& run, double slowdown) {
 }
 
 // The curve goes by the run's present pace.
-bool is_understated(const Json& run, uint64_t need) {
-  return waits_long(run) && need <= run.at("quota_bytes");
+bool is_understated(const Json& run, double slowdown) {
+  const Json need = need_of(run, slowdown);
+  return waits_long(run) && !need.is_null() && need <= run.at("quota_bytes");
 }
 
 uint64_t most_reservable(const Json& run) {
@@ -58,7 +63,7 @@ void advise_reservation(const Json& run, double slowdown, uint64_t bytes) {
   const uint64_t limit = run.at("limit_bytes");
   const auto stated_limit = run.value<uint64_t>("stated_limit_bytes", 0);
   if (limit != 0 && limit < bytes) {
-    say(fmt::format("Its {} holds it to {} of cache, at which misses slow it about {:.2f}x.",
+    say(fmt::format("Its {} holds it to {} of cache, at which it is slowed about {:.2f}x.",
                     limit == stated_limit ? "own --limit" : "memory cgroup", format_size(limit),
                     curve_of(run, "slowdown").at(static_cast<double>(limit))));
   } else if (run.at("reserved_bytes") >= bytes) {
@@ -91,15 +96,17 @@ Result<double> parse_slowdown(std::string_view text) {
 }
 
 Json reservation_for(const Json& run, double slowdown) {
-  const Json bytes = need_of(run, slowdown);
-  return bytes.is_null() || is_understated(run, bytes) || bytes > most_reservable(run) ? Json() : bytes;
+  const Json bytes = need_of(with_long_waits(run), slowdown);
+  return bytes.is_null() || is_understated(run, slowdown) || bytes > most_reservable(run) ? Json() : bytes;
 }
 
 Json with_long_waits(Json run) {
   if (!waits_long(run) || !run.contains("curve")) return run;
-  const double usual = curve_of(run, "slowdown").at(run.at("quota_bytes")) - 1;
-  const double factor = usual > 0 ? std::max(1.0, (slowdown_by_waits(run) - 1) / usual) : 1;
-  for (Json& point : run["curve"]) point["slowdown"] = 1 + factor * (point["slowdown"].get<double>() - 1);
+  const double least = least_slowdown(run);
+  const double usual = curve_of(run, "slowdown").at(run.at("quota_bytes")) - least;
+  const double factor = usual > 0 ? std::max(1.0, (slowdown_by_waits(run) - least) / usual) : 1;
+  for (Json& point : run["curve"])
+    point["slowdown"] = least + factor * (point["slowdown"].get<double>() - least);
   return run;
 }
 
@@ -125,7 +132,7 @@ void print_sizes(const Json& run) {
 }
 
 void print_advice(const Json& run, double slowdown) {
-  const Json bytes = need_of(run, slowdown);
+  const Json bytes = need_of(with_long_waits(run), slowdown);
   if (const Json unpaged = run.value("unpaged", Json::array()); !unpaged.empty()) {
     for (const Json& process : unpaged) {
       say(fmt::format("Its process {}, {}, is not paged: {}. No limit or reservation applies to its {}.",
@@ -138,12 +145,16 @@ void print_advice(const Json& run, double slowdown) {
     say("A scan gains little from a reservation that does not hold all of it.");
   } else if (bytes.is_null()) {
     say(fmt::format("Nothing shows yet that any part of this cache would hold it to {:g}x.", slowdown));
-  } else if (is_understated(run, bytes)) {
+  } else if (is_understated(run, slowdown)) {
     say("Mend that wait first. It slows the run, which then seems to need less cache than it does.");
   } else if (bytes == 0) {
     say(fmt::format("It needs no reservation to stay within {:g}x.", slowdown));
   } else {
-    advise_reservation(run, slowdown, bytes);
+    advise_reservation(with_long_waits(run), slowdown, bytes);
+  }
+  if (least_slowdown(run) >= kLeastSlowdownTold) {
+    say(fmt::format("Apart from misses, first touches and memory calls slow it about {:.2f}x at any size.",
+                    least_slowdown(run)));
   }
   if (run.contains("jobs_ahead")) {
     say(fmt::format(

@@ -136,8 +136,9 @@ void print_frame(std::vector<Json> rows, std::vector<Json> runs, const Sample& s
   }
   say(fmt::format("{} paged process(es), by {}{}", total, order,
                   sample.silent_hosts.empty() ? "" : "; no answer from " + some_of(sample.silent_hosts)));
-  Table table({"HOST", "NAME", "CLASS", "PID", "RESERVED", "QUOTA", "RESIDENT", "COMMITTED", "FAULT/s",
-               "WP/s", "MISS/s", "P50", "P99", "READ/s", "USED/s", "WASTED/s", "WRITE/s", "STALL", "MOSTLY", "LOST"},
+  Table table({"HOST",      "NAME",     "CLASS",   "PID",    "RESERVED", "QUOTA", "RESIDENT",
+               "COMMITTED", "FAULT/s",  "WP/s",    "MISS/s", "P50",      "P99",   "READ/s",
+               "USED/s",    "WASTED/s", "WRITE/s", "STALL",  "MOSTLY",   "LOST"},
               3);
   for (const Json& row : rows) {
     const auto whole = [&](const char* key) { return fmt::format("{:.0f}", row.at(key).get<double>()); };
@@ -146,14 +147,26 @@ void print_frame(std::vector<Json> rows, std::vector<Json> runs, const Sample& s
       return seconds == 0 ? "-"
                           : format_duration(std::chrono::round<std::chrono::microseconds>(1s * seconds));
     };
-    table.add({row.at("host"), name_and_place(row), text_of(row, "class"), row.at("pid").dump(),
-               size_of(row, "reserved_bytes"), size_of(row, "quota_bytes"), size_of(row, "resident_bytes"),
-               size_of(row, "committed_bytes"), whole("faults_per_second"),
-               whole("write_protect_faults_per_second"), whole("misses_per_second"), time("miss_p50_seconds"),
-               time("miss_p99_seconds"), whole("pages_read_per_second"), whole("pages_ahead_used_per_second"),
-               whole("pages_ahead_wasted_per_second"), whole("pages_written_per_second"),
+    table.add({row.at("host"),
+               name_and_place(row),
+               text_of(row, "class"),
+               row.at("pid").dump(),
+               size_of(row, "reserved_bytes"),
+               size_of(row, "quota_bytes"),
+               size_of(row, "resident_bytes"),
+               size_of(row, "committed_bytes"),
+               whole("faults_per_second"),
+               whole("write_protect_faults_per_second"),
+               whole("misses_per_second"),
+               time("miss_p50_seconds"),
+               time("miss_p99_seconds"),
+               whole("pages_read_per_second"),
+               whole("pages_ahead_used_per_second"),
+               whole("pages_ahead_wasted_per_second"),
+               whole("pages_written_per_second"),
                fmt::format("{:.0f}%", 100 * row.at("stall_seconds_per_second").get<double>()),
-               longest_wait_of(row), size_of(row, "lost_bytes")});
+               longest_wait_of(row),
+               size_of(row, "lost_bytes")});
   }
   table.print();
   print_runs(runs);

@@ -70,7 +70,7 @@ constexpr auto kPartitionMetrics = std::to_array<Metric>({
 });
 
 constexpr Metric kPartitionWaits{"wait_seconds", "partition_wait_seconds_total",
- "The stall, by what the threads were doing."};
+                                 "The stall, by what the threads were doing."};
 constexpr Metric kServiceWaits{"service_wait_seconds", "host_service_wait_seconds_total",
                                "Time that services' threads waited."};
 constexpr Metric kHostSaturation{"saturated_seconds", "host_saturated_seconds_total",
@@ -160,7 +160,8 @@ void add_host(Exposition& out, const Json& host) {
 
 Json counters_of(const Json& partition) {
   Json counters{{"miss_counts", partition.at("miss_counts")}};
-  if (partition.contains(kPartitionWaits.key)) counters[kPartitionWaits.key] = partition.at(kPartitionWaits.key);
+  if (partition.contains(kPartitionWaits.key))
+    counters[kPartitionWaits.key] = partition.at(kPartitionWaits.key);
   for (const Metric& metric : kPartitionMetrics) {
     if (metric.name.ends_with("_total")) counters[metric.key] = partition.at(metric.key);
   }

@@ -137,9 +137,11 @@ uint64_t Account::pages_shared() const {
 }
 
 Account::Stalls Account::take_stalls() {
-  const Stalls before = std::exchange(taken_, {total_misses_, total_stall_, total_beside_misses_, total_at_any_size_});
-  return {taken_.misses - before.misses, taken_.time - before.time, taken_.beside_misses - before.beside_misses,
- std::max(taken_.at_any_size - before.at_any_size, Duration{})};
+  const Stalls before =
+      std::exchange(taken_, {total_misses_, total_stall_, total_beside_misses_, total_at_any_size_});
+  return {taken_.misses - before.misses, taken_.time - before.time,
+          taken_.beside_misses - before.beside_misses,
+          std::max(taken_.at_any_size - before.at_any_size, Duration{})};
 }
 
 }  // namespace farfence::host

@@ -15,7 +15,8 @@ constexpr Duration kQuietTick = 50ms;
 struct Parts {
   explicit Parts(const CacheOptions& options)
       : books{.ledger = Ledger(options.bytes / kPageBytes, options.fence)},
-        steering(books, options.damping ? Damping() : Damping::none(), options.processor_time) {}
+        steering(books, options.damping ? Damping() : Damping::none(), options.processor_time,
+                 options.user_time) {}
 
   LockedLedger books;
   std::mutex steering_mutex;

@@ -34,6 +34,7 @@ struct CacheOptions {
   std::vector<StandingReservation> standing;
   bool damping = true;  // Without it, quotas follow each epoch's curves at once. For comparison.
   ProcessorClock processor_time = [](int, int) { return Duration(); };
+  ProcessorClock user_time = processor_time;  // Outside the kernel.
 };
 
 // Whoever opens a run.

@@ -42,7 +42,8 @@ class Stalls {
     constexpr Duration kSpinningTrip = 10us;
     constexpr Duration kSleepingTrip = 20us;
     if (kind == StallKind::miss || served.hinted) return;
-    const Duration time = (served.nudged ? kSpinningTrip : kSleepingTrip) + served.unread + served.kept_until(now);
+    const Duration time =
+        (served.nudged ? kSpinningTrip : kSleepingTrip) + served.unread + served.kept_until(now);
     by_kind_[static_cast<size_t>(kind)].fetch_add(time.count(), std::memory_order_relaxed);
   }
 

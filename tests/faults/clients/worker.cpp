@@ -45,7 +45,9 @@ Worker::Worker(const Region& region, Role role, size_t index, size_t workers, ui
       dice_(salt_),
       history_(std::move(history)) {
   if (role == Role::starter) write_command();
-  if (role != Role::purger && role != Role::splitter && role != Role::mover && role != Role::trimmer) return;
+  if (role != Role::purger && role != Role::splitter && role != Role::mover && role != Role::trimmer &&
+      role != Role::sealer)
+    return;
   void* address = nullptr;
   FARFENCE_CHECK(allocate(kPatchPages * kPageBytes, &address) == FARFENCE_OK);
   patch_ = static_cast<std::byte*>(address);
@@ -149,6 +151,7 @@ void Worker::work(const std::stop_token& stop) {
     for (uint32_t steps = 0; steps < kStepsBetweenRests && region_.pages() != 0; ++steps) step();
     if (role_ == Role::allocator) change_a_block();
     if (role_ == Role::mover) move_patch();
+    if (role_ == Role::sealer) keep_a_habit();
     if (role_ == Role::holder) read_through_pipe();
     if (role_ == Role::pinner) write_by_pinned_read();
     reap_child(WNOHANG);

@@ -27,6 +27,7 @@ enum class Role : char {
   heaper = 'k',     // Keeps its pages in blocks from malloc, trims the heap, and forks. So does its child.
   starter = 'e',    // A writer that also starts programs, which are small recorders.
   holder = 'o',     // A writer that leaves pages in a pipe. No thread of its process may fork.
+  sealer = 'm',     // A purger that also maps briefly, frees lazily, and seals long runs of pages.
   pinner = 'i',     // A writer that also writes by reads, which have long pinned their pages.
 };
 
@@ -80,6 +81,7 @@ class Worker {
   void protect(PageRange pages, int protection) const;
   void empty(PageRange pages) const;
   void purge();
+  void keep_a_habit();
   void move_patch();
   void access_prefetched();
 

@@ -1,6 +1,7 @@
 """Memory that fits its reservation costs few faults, no traffic and no needless frames. These count, and time nothing."""
 
 import random
+import re
 import sys
 
 import pytest
@@ -90,6 +91,18 @@ def test_a_habit_needs_no_trip_and_no_traffic(practise, habit, most_faults_in_a_
     practice.do(habit, 2000)
     risen = practice.do(habit, 2000)[1]
     assert risen["faults"] < 2000 * most_faults_in_a_step and risen["pages_written"] == 0
+
+
+def test_waits_that_are_no_misses_are_counted_and_explained(cluster, practise):
+    practice = practise()
+    print("sparse", 10**6, 1, file=practice.process.stdin, flush=True)
+    wait_until(lambda: "first touches and memory calls slow it" in cluster.cli("explain", practice.name).stdout)
+    figures = practice.figures()
+    waits = figures["wait_seconds"]
+    assert figures["misses"] == waits["miss"] == 0 and waits["first_touch"] > 0 and waits["call"] > 0
+    assert figures["stall_seconds"] == pytest.approx(sum(waits.values()))
+    assert re.search(r"% +(first_touch|call)", cluster.cli("top").stdout)
+    assert re.search(r'farfence_partition_wait_seconds_total{.*kind="first_touch".*} 0*\.?0*[1-9]', cluster.cli("metrics").stdout)
 
 
 def test_growing_blocks_are_not_copied_through_the_network(cluster):

@@ -22,6 +22,9 @@ uint64_t bytes_in(double frames) { return static_cast<uint64_t>(frames) * kPageB
 
 void Outlook::add(const Epoch& epoch, const Curve& misses, std::span<const double> sizes) {
   last_ = epoch;
+  if (epoch.counted >= kMissesToMeasure) last_.seconds_per_miss += epoch.beside_misses / epoch.counted;
+  const double at_any_size =
+      epoch.at_any_size + (epoch.counted >= kMissesToMeasure ? 0 : epoch.beside_misses);
   running_ = std::lerp(running_, epoch.running, 0.25);
   recent_.add(epoch.length, epoch.counted, epoch.gauged);
   peak_frames_ = std::max(peak_frames_, epoch.frames);
@@ -29,11 +32,13 @@ void Outlook::add(const Epoch& epoch, const Curve& misses, std::span<const doubl
   seconds_ += seconds;
   running_seconds_ += seconds * epoch.running;
   counted_ += epoch.counted;
+  at_any_size_ = std::lerp(at_any_size_, at_any_size / seconds, 0.25);
+  at_any_size_seconds_ += at_any_size;
 
   const Curve added = anchored(misses, epoch.frames, sizes).times(seconds);
   misses_ = Curve::tabulate(sizes, [&](double frames) { return misses_.at(frames) + added.at(frames); });
   stall_seconds_ = Curve::tabulate(sizes, [&](double frames) {
-    return stall_seconds_.at(frames) + added.at(frames) * epoch.seconds_per_miss;
+    return stall_seconds_.at(frames) + added.at(frames) * last_.seconds_per_miss;
   });
 }
 
@@ -44,7 +49,7 @@ nlohmann::json Outlook::lately(const Curve& misses, uint64_t quota, std::span<co
     curve.push_back({{"bytes", bytes_in(frames)},
                      {"misses_per_second", rate},
                      {"estimated_misses_per_second", misses.at(frames)},
-                     {"slowdown", 1 + rate * last_.seconds_per_miss / running_}});
+                     {"slowdown", least_lately() + rate * last_.seconds_per_miss / running_}});
   }
   return curve;
 }
@@ -54,7 +59,7 @@ nlohmann::json Outlook::overall(std::span<const double> sizes) const {
   for (const double size : sizes_shown(peak_frames_, sizes)) {
     curve.push_back({{"bytes", bytes_in(size)},
                      {"misses_per_second", misses_.at(size) / seconds_},
-                     {"slowdown", 1 + stall_seconds_.at(size) / running_seconds_}});
+                     {"slowdown", least_overall() + stall_seconds_.at(size) / running_seconds_}});
   }
   return curve;
 }

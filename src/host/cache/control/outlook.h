@@ -16,6 +16,9 @@ class Outlook {
     double whole = 0;    // The frames that would hold all its pages.
     double counted = 0;  // Misses.
     double gauged = 0;   // Those of them that the curve is about.
+    // Seconds of other waits: see FrameUsage.
+    double beside_misses = 0;
+    double at_any_size = 0;
     double seconds_per_miss = 0;
     double running = 1;  // Threads that were not waiting for a page.
   };
@@ -28,6 +31,10 @@ class Outlook {
                                       std::span<const double> sizes) const;
   [[nodiscard]] nlohmann::json overall(std::span<const double> sizes) const;
 
+  // The part of the slowdown that no size removes, lately and over its whole life.
+  [[nodiscard]] double least_lately() const { return 1 + (at_any_size_ / running_); }
+  [[nodiscard]] double least_overall() const { return 1 + (at_any_size_seconds_ / running_seconds_); }
+
   [[nodiscard]] uint64_t peak_frames() const { return peak_frames_; }
   // A run that has all the frames it wants is not probed either, so its curve is only presumed.
   [[nodiscard]] bool is_measured() const;
@@ -38,13 +45,15 @@ class Outlook {
 
   RecentMisses recent_;
   Epoch last_;
-  double running_ = 1;  // Smoothed.
+  double running_ = 1;  // Smoothed, as is the next.
+  double at_any_size_ = 0;
   uint64_t peak_frames_ = 0;
 
   // Totals.
   double seconds_ = 0;
   double running_seconds_ = 0;
   double counted_ = 0;
+  double at_any_size_seconds_ = 0;
   Curve misses_;
   Curve stall_seconds_;
 };

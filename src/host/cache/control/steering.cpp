@@ -13,6 +13,7 @@ constexpr size_t kEndedRunsRemembered = 256;
 constexpr double kMissesRemembered = 100'000;
 // A process is taken to have at least as many threads as keep it running for this part of its stalls.
 constexpr double kLeastRunningPerStall = 0.25;
+constexpr double kLeastRunningPerWait = 0.02;  // For `explain`, which so gives at most about 50.
 // The daemon does not time the fault, the thread's waking, or the eviction that follows.
 constexpr double kSpinningWaitPerTimedWait = 2;
 constexpr double kSleepingWaitPerTimedWait = 3;
@@ -36,10 +37,12 @@ Behaviour SteeredRun::behaviour() const {
   return largest == accounts.end() ? Behaviour::filling : (*largest)->gauge().behaviour();
 }
 
-Steering::Steering(LockedLedger& books, const Damping& damping, ProcessorClock processor_clock)
+Steering::Steering(LockedLedger& books, const Damping& damping, ProcessorClock processor_clock,
+                   ProcessorClock user_clock)
     : books_(books),
       controller_(books.ledger.frames(), damping),
-      processor_clock_(std::move(processor_clock)) {}
+      processor_clock_(std::move(processor_clock)),
+      user_clock_(std::move(user_clock)) {}
 
 void Steering::remove(const SteeredRun& run) {
   const auto steered = std::ranges::find_if(runs_, [&](const SteeredRun& other) { return &other == &run; });
@@ -74,7 +77,7 @@ bool Steering::tick(Instant now) {
 
 void Steering::end_epoch(Instant now) {
   const Duration elapsed = now - std::exchange(epoch_start_, now);
-  const std::vector<uint64_t> counted = update_miss_time();
+  const std::vector<Account::Stalls> counted = update_miss_time();
   std::vector<Tenant*> tenants;
   for (SteeredRun& steered : runs_) {
     measure(steered, counted[tenants.size()], elapsed);
@@ -84,15 +87,17 @@ void Steering::end_epoch(Instant now) {
   schedule_probes(std::min(elapsed, 2 * controller_.epoch()));
 }
 
-std::vector<uint64_t> Steering::update_miss_time() {
-  std::vector<uint64_t> by_run;
+std::vector<Account::Stalls> Steering::update_miss_time() {
+  std::vector<Account::Stalls> by_run;
   double misses = kMissesRemembered;
   double seconds = kMissesRemembered * seconds_per_miss_;
   for (const SteeredRun& steered : runs_) {
-    by_run.push_back(0);
+    Account::Stalls& sum = by_run.emplace_back();
     for (Account* account : steered.accounts) {
       const Account::Stalls stalls = account->take_stalls();
-      by_run.back() += stalls.misses;
+      sum.misses += stalls.misses;
+      sum.beside_misses += stalls.beside_misses;
+      sum.at_any_size += stalls.at_any_size;
       if (account->gauge().behaviour() == Behaviour::scanning) continue;  // It waits for whole batches.
       misses += static_cast<double>(stalls.misses);
       seconds += to_seconds(stalls.time);
@@ -103,7 +108,7 @@ std::vector<uint64_t> Steering::update_miss_time() {
 }
 
 // A run's processes are taken to grow and shrink in proportion.
-void Steering::measure(SteeredRun& steered, uint64_t counted_misses, Duration elapsed) {
+void Steering::measure(SteeredRun& steered, const Account::Stalls& stalls, Duration elapsed) {
   std::vector<std::pair<Gauge::Reading, double>> processes;
   double pages = 0;
   double stall = 0;
@@ -139,8 +144,10 @@ void Steering::measure(SteeredRun& steered, uint64_t counted_misses, Duration el
   steered.tenant.stall_now = stall / unstalled;
   measure_slowdown(steered,
                    {.length = elapsed,
-                    .counted = static_cast<double>(counted_misses),
-                    .gauged = stall / seconds_per_miss_ * to_seconds(elapsed)},
+                    .counted = static_cast<double>(stalls.misses),
+                    .gauged = stall / seconds_per_miss_ * to_seconds(elapsed),
+                    .beside_misses = to_seconds(stalls.beside_misses),
+                    .at_any_size = to_seconds(stalls.at_any_size)},
                    steered.tenant.measured.hull().times(unstalled / seconds_per_miss_));
 }
 
@@ -159,7 +166,12 @@ void Steering::measure_slowdown(SteeredRun& steered, Outlook::Epoch epoch, const
   for (const Account* account : steered.accounts) epoch.frames += account->allowance();
   epoch.whole = steered.tenant.whole;
   epoch.seconds_per_miss = whole_wait * seconds_per_miss_;
-  epoch.running = running;
+  // Faults and eviction take the kernel's time, so only the rest is surely the program's own work.
+  const double missing = epoch.counted * seconds_per_miss_ / seconds;
+  const double waiting = whole_wait * missing + (epoch.beside_misses + epoch.at_any_size) / seconds;
+  const double in_program = to_seconds(steered.user_use.take(user_clock_, steered.pids)) / seconds;
+  const double spinning = steered.tenant.latency ? missing : 0;
+  epoch.running = std::max({1 - waiting, in_program - spinning, kLeastRunningPerWait * waiting});
   steered.outlook.add(epoch, misses, controller_.sizes());
 }
 

@@ -36,6 +36,7 @@ struct SteeredRun {
   double waiting = 0;
   int64_t scanning_lead = 0;  // The epochs in which it scanned, less those in which it reused pages.
   ProcessorUse processor_use;
+  ProcessorUse user_use;
   Outlook outlook;
 
   // Of its largest process.
@@ -46,7 +47,8 @@ struct SteeredRun {
 // take, and which comes before the ledger's.
 class Steering {
  public:
-  Steering(LockedLedger& books, const Damping& damping, ProcessorClock processor_clock);
+  Steering(LockedLedger& books, const Damping& damping, ProcessorClock processor_clock,
+           ProcessorClock user_clock);
 
   SteeredRun& add(RunEntry& run) { return runs_.emplace_back(SteeredRun{.run = &run}); }
   void remove(const SteeredRun& run);
@@ -60,10 +62,10 @@ class Steering {
 
  private:
   void end_epoch(Instant now);
-  // Returns each run's misses since the last call.
-  std::vector<uint64_t> update_miss_time();
-  void measure(SteeredRun& steered, uint64_t counted_misses, Duration elapsed);
-  // By its processor time. `epoch` has its length and its misses.
+  // Returns each run's stalls since the last call.
+  std::vector<Account::Stalls> update_miss_time();
+  void measure(SteeredRun& steered, const Account::Stalls& stalls, Duration elapsed);
+  // By its processor time. `epoch` has its length, its misses and its other waits.
   void measure_slowdown(SteeredRun& steered, Outlook::Epoch epoch, const Curve& misses);
   void schedule_probes(Duration elapsed);
   // Returns the frames that the open runs divide.
@@ -73,6 +75,7 @@ class Steering {
   LockedLedger& books_;
   Controller controller_;
   ProcessorClock processor_clock_;
+  ProcessorClock user_clock_;
   std::list<SteeredRun> runs_;
   std::list<SteeredRun> ended_;  // The latest first.
   Instant now_;

@@ -78,6 +78,7 @@ nlohmann::json Steering::explain(const SteeredRun& steered) const {
   answer["behaviour"] = describe(steered.behaviour());
   answer["curve"] = steered.outlook.lately(steered.tenant.stall.times(steered.unstalled / seconds_per_miss_),
                                            quota, controller_.sizes());
+  answer["least_slowdown"] = steered.outlook.least_lately();
   if (steered.tenant.turn) answer["jobs_ahead"] = steered.tenant.turn->place;
   return answer;
 }
@@ -91,6 +92,7 @@ nlohmann::json Steering::explain_ended(const std::function<bool(std::string_view
   answer["behaviour"] = "ended";
   answer["mostly_scanned"] = steered->scanning_lead > 0;
   answer["curve"] = steered->outlook.overall(controller_.sizes());
+  answer["least_slowdown"] = steered->outlook.least_overall();
   answer["ended_seconds_ago"] = to_seconds(now_ - steered->ended);
   const std::unique_lock lock(books_.mutex);
   answer["reservable_bytes"] = reservable_bytes(books_.ledger, RunEntry{});

@@ -39,7 +39,8 @@ Instant Faults::serve(FaultList& faults, Errands& errands, Instant now) {
   const uint64_t admitted = context_.table.held();
   const auto served = [&](const Fault& report) {
     const std::optional<Fault> fault = plain_.make_sense_of(report);
-    return !fault || (try_serve(*fault, now) && plain_.count_kept(*fault, outbox_.last_stall(), now));
+    return !fault ||
+           plain_.count_if_served(*fault, outbox_.last_stall(), now, [&] { return try_serve(*fault, now); });
   };
   std::erase_if(waiting_,
                 [&](const Waiting& fault) { return fault.nudged && now - fault.since > kLifeOfGuess; });

@@ -10,7 +10,7 @@ void PlainFaults::serve(FaultList& faults, Errands& errands, Instant now) {
   const auto served = [&](const Fault& report) {
     if (report.guessed) return serve_guess(report, errands, now), true;
     const std::optional<Fault> fault = make_sense_of(report);
-    return !fault || (try_plain(*fault, errands, now) && count_kept(*fault, {}, now));
+    return !fault || count_if_served(*fault, {}, now, [&] { return try_plain(*fault, errands, now); });
   };
   faults.erase(std::ranges::remove_if(faults, served).begin(), faults.end());
 }
@@ -23,12 +23,6 @@ void PlainFaults::serve_guess(const Fault& guess, Errands& errands, Instant now)
       context_.table.state(guess.page) != PageState::loading && !context_.giving_way() &&
       context_.run.fetch_cap.paid_at() <= now)
     try_plain(*fault, errands, now);
-}
-
-// A fault is kept for want of a free frame, or while eviction has its page or the lock.
-bool PlainFaults::count_kept(const Fault& served, const WriteStall& stall, Instant now) {
-  context_.run.waits.add_frame_wait(now - served.kept_until(now), now, stall);
-  return true;
 }
 
 bool PlainFaults::try_plain(const Fault& fault, Errands& errands, Instant now) {

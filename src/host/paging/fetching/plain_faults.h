@@ -22,7 +22,16 @@ class PlainFaults {
   void serve(FaultList& faults, Errands& errands, Instant now);
   [[nodiscard]] std::optional<Fault> make_sense_of(Fault fault) const;
   [[nodiscard]] bool is_dubious(const Fault& fault) const;
-  bool count_kept(const Fault& served, const WriteStall& stall, Instant now);  // Always true.
+  // Returns what `serve` does, and counts the fault's wait if that is true.
+  bool count_if_served(const Fault& fault, const WriteStall& stall, Instant now, auto serve) {
+    const StallKind kind =
+        fault.page < kArenaPages ? Stalls::kind_of(fault, context_.table) : StallKind::miss;
+    if (!serve()) return false;
+    context_.stalls.count(kind, fault, now);
+    // A fault is kept for want of a free frame, or while eviction has its page or the lock.
+    context_.run.waits.add_frame_wait(now - fault.kept_until(now), now, stall);
+    return true;
+  }
 
   // ---- Between the workers and the lock's holder.
 
