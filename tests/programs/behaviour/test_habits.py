@@ -102,7 +102,8 @@ def test_waits_that_are_no_misses_are_counted_and_explained(cluster, practise):
     assert figures["misses"] == waits["miss"] == 0 and waits["first_touch"] > 0 and waits["call"] > 0
     assert figures["stall_seconds"] == pytest.approx(sum(waits.values()))
     assert re.search(r"% +(first_touch|call)", cluster.cli("top").stdout)
-    assert re.search(r'farfence_partition_wait_seconds_total{.*kind="first_touch".*} 0*\.?0*[1-9]', cluster.cli("metrics").stdout)
+    metrics = cluster.cli("metrics", "--once").stdout
+    assert re.search(r'farfence_partition_wait_seconds_total{.*kind="first_touch".*} 0*\.?0*[1-9]', metrics)
 
 
 def test_growing_blocks_are_not_copied_through_the_network(cluster):

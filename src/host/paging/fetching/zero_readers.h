@@ -4,17 +4,20 @@
 #include <atomic>
 #include <utility>
 
+#include "base/dice.h"
 #include "host/paging/process.h"
 
 namespace farfence::host {
 
 // A nudge does not say whether a touch is a write. So an instruction that touches new memory is tried on one
 // page of zeros. If it faults there again it writes, and if it goes on to another page it reads.
+// A thread that has spun in vain faults again too, so a writer is tried anew at one page in 32.
 class ZeroReaders {
  public:
   // For any thread.
   [[nodiscard]] bool may_be_read(const Fault& fault) const {
-    return !fault.write && !(fault.nudged && site_of(fault).writer == fault.instruction);
+    const bool is_writer = fault.nudged && site_of(fault).writer == fault.instruction;
+    return !fault.write && (!is_writer || scramble(fault.page) % 32 == 0);
   }
 
   // These two are for the lock's holder. The first returns whether the fault is known to be a read.
@@ -22,12 +25,13 @@ class ZeroReaders {
     if (!fault.nudged) return true;
     Site& site = site_of(fault);
     site.page = fault.page;
+    site.writer = 0;
     return std::exchange(site.tried, fault.instruction) == fault.instruction;
   }
   void note_write_to_zeros(const Fault& fault) {
     Site& site = site_of(fault);
     if (fault.nudged && site.tried == fault.instruction && site.page == fault.page)
-      site.writer = fault.instruction;
+      site.writer = std::exchange(site.tried, 0);
   }
 
  private:
