@@ -45,8 +45,8 @@ void Outbox::fill(uint32_t slot, Page page, Instant now) {
   slots_[slot].page = page;
   slot_of_[page] = slot;
   share_.set_busy(true);
-  context_.table.originals.may_have(page) ? post(uncompared_, slot, Slot::Stage::uncompared, now)
-                                          : enqueue(slot, now);
+  const bool compare = odds_.favour_next() && context_.table.originals.may_have(page);
+  compare ? post(uncompared_, slot, Slot::Stage::uncompared, now) : enqueue(slot, now);
 }
 
 void Outbox::hand_back(uint32_t slot) {
@@ -217,7 +217,9 @@ void Outbox::finish(const Shipment& shipment, Instant now) {
   for (const Shipment::Comparison& comparison : shipment.comparisons) {
     stop_reading(comparison.slot);
     if (slots_[comparison.slot].stage != Slot::Stage::comparing) continue;
-    is_stored(comparison) ? free_frame(comparison.slot) : enqueue(comparison.slot, now);
+    const bool stored = is_stored(comparison);
+    odds_.note(stored);
+    stored ? free_frame(comparison.slot) : enqueue(comparison.slot, now);
   }
 }
 

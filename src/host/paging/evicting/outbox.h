@@ -7,6 +7,7 @@
 #include "host/link/flow_share.h"
 #include "host/link/retries.h"
 #include "host/paging/context.h"
+#include "host/paging/evicting/comparing_odds.h"
 #include "host/paging/evicting/shipment.h"
 
 namespace farfence::host {
@@ -159,6 +160,7 @@ class Outbox {
   std::vector<Slot> slots_;
   std::vector<uint32_t> free_;  // Last in, first out, so that few are ever touched.
   absl::flat_hash_map<Page, uint32_t> slot_of_;
+  ComparingOdds odds_;
   std::deque<Posting> uncompared_;
   std::deque<Posting> queued_;
   // By a hash of their donors. Only an aid to filling messages.
