@@ -43,8 +43,8 @@ BUGS = {
         Edit(
             OUTBOX,
             "if (missing.empty()) {",
-            "if (std::ranges::count_if(slot.acknowledgements, &Acknowledgement::copy) >= std::ssize(targets)) {"
-            " missing.clear(); } if (missing.empty()) {",
+            "if (slot.version != 0 && std::ranges::count_if(progress_[index].acknowledgements, &Acknowledgement::copy)"
+            " >= std::ssize(targets)) { missing.clear(); } if (missing.empty()) {",
         ),
     ],
     "commit without a grant": [

@@ -15,18 +15,23 @@ constexpr Duration kResendPutOffAfter = 100ms;  // The donor may have had no roo
 }  // namespace
 
 Outbox::Outbox(Context& context)
-    : context_(context), slots_(channel::kOutboxSlots), free_(channel::kOutboxSlots) {
+    : context_(context),
+      slots_(channel::kOutboxSlots),
+      progress_(channel::kOutboxSlots),
+      postings_(channel::kOutboxSlots),
+      free_(channel::kOutboxSlots) {
   std::iota(free_.rbegin(), free_.rend(), 0);
 }
 
 void Outbox::anticipate(uint32_t slot) const {
-  const auto bytes = std::as_bytes(std::span(&slots_[slot], 1));
-  for (size_t offset = 0; offset < bytes.size(); offset += alignof(Slot)) prefetch_for_write(&bytes[offset]);
+  prefetch_for_write(&slots_[slot]);
+  prefetch_for_write(&progress_[slot].sendings);
+  prefetch_for_write(&progress_[slot].acknowledgements);
 }
 
 uint32_t Outbox::lend() {
   constexpr size_t kLookAhead = 8;
-  if (free_.size() >= kLookAhead) anticipate(free_[free_.size() - kLookAhead]);
+  if (free_.size() >= kLookAhead) prefetch_for_write(&slots_[free_[free_.size() - kLookAhead]]);
   const uint32_t slot = free_.back();
   free_.pop_back();
   slots_[slot] = {.stage = Slot::Stage::lent};
@@ -43,7 +48,7 @@ void Outbox::fill(uint32_t slot, Page page, Instant now) {
   context_.channel.outbox_pages[slot].store(page + 1, std::memory_order_release);
   context_.table.set_state(page, PageState::outbox);
   slots_[slot].page = page;
-  slot_of_[page] = slot;
+  slot_of_.insert(page, slot);
   share_.set_busy(true);
   const bool compare = odds_.favour_next() && context_.table.originals.may_have(page);
   compare ? post(uncompared_, slot, Slot::Stage::uncompared, now) : enqueue(slot, now);
@@ -57,8 +62,7 @@ void Outbox::hand_back(uint32_t slot) {
 
 // In order, which lets whoever writes them send neighbours together.
 std::vector<Page> Outbox::pages() const {
-  std::vector<Page> pages;
-  for (const auto& [page, slot] : slot_of_) pages.push_back(page);
+  std::vector<Page> pages = slot_of_.pages();
   std::ranges::sort(pages);
   return pages;
 }
@@ -68,7 +72,7 @@ const std::byte* Outbox::contents(Page page) const {
 }
 
 void Outbox::withdraw(Page page) {
-  hand_back(slot_of_.extract(page).mapped());
+  hand_back(slot_of_.extract(page));
   share_.set_busy(!slot_of_.empty());
 }
 
@@ -80,7 +84,7 @@ void Outbox::free_frame(uint32_t slot) {
 
 void Outbox::set_stage(uint32_t slot, Slot::Stage stage) {
   const Slot::Stage before = std::exchange(slots_[slot].stage, stage);
-  slots_[slot].posting = ++last_posting_;
+  postings_[slot] = ++last_posting_;
   in_flight_ += int{stage == Slot::Stage::sent} - int{before == Slot::Stage::sent};
   share_.release(std::exchange(slots_[slot].part, 0));
   if (before == Slot::Stage::blocked) blocked_.erase(slot);
@@ -89,10 +93,10 @@ void Outbox::set_stage(uint32_t slot, Slot::Stage stage) {
 
 void Outbox::post(std::deque<Posting>& queue, uint32_t slot, Slot::Stage stage, Instant due) {
   set_stage(slot, stage);
-  queue.push_back({.slot = slot, .posting = slots_[slot].posting, .due = due});
+  queue.push_back({.slot = slot, .posting = postings_[slot], .due = due});
 }
 
-bool Outbox::is_live(const Posting& posting) const { return slots_[posting.slot].posting == posting.posting; }
+bool Outbox::is_live(const Posting& posting) const { return postings_[posting.slot] == posting.posting; }
 
 Instant Outbox::next_turn() const { return uncompared_.empty() ? next_sending() : Instant{}; }
 
@@ -106,28 +110,31 @@ bool Outbox::stalled(Instant now) const {
   return !acknowledged_ && now - waiting_since_ >= kStalledAfter + 2 * round_trip_;
 }
 
-Copies Outbox::unacknowledged(const Slot& slot, const Copies& targets) const {
+Copies Outbox::unacknowledged(uint32_t slot, const Copies& targets) const {
+  if (slots_[slot].version == 0) return targets;
   Copies missing;
   for (const Copy& target : targets) {
-    const bool acknowledged = std::ranges::any_of(slot.acknowledgements, [&](const Acknowledgement& from) {
-      return from.copy == target.id() && from.generation == context_.map.view()[target.donor()].generation;
-    });
+    const bool acknowledged =
+        std::ranges::any_of(progress_[slot].acknowledgements, [&](const Acknowledgement& from) {
+          return from.copy == target.id() &&
+                 from.generation == context_.map.view()[target.donor()].generation;
+        });
     if (!acknowledged) missing.push_back(target);
   }
   return missing;
 }
 
-Copies Outbox::settle(uint32_t index) {
+Copies Outbox::settle(uint32_t index, Targets& known) {
   const Slot& slot = slots_[index];
   const Extent extent = extent_of(slot.page);
-  const Copies targets = context_.map.write_targets(extent);
+  const Copies& targets = known.of(extent);
   if (targets.empty()) {
     context_.map.note_waiter(extent, Waiter::write);
     set_stage(index, Slot::Stage::blocked);
     return {};
   }
   if (context_.map.donors().any_avoided(targets)) context_.map.note_waiter(extent, Waiter::write);
-  Copies missing = unacknowledged(slot, targets);
+  Copies missing = unacknowledged(index, targets);
   if (missing.empty()) {
     // Otherwise a read could be sent to a donor for a version that it was never given.
     FARFENCE_CHECK(slot.version != 0 && slot.version == context_.table.version(slot.page));
@@ -139,16 +146,21 @@ Copies Outbox::settle(uint32_t index) {
   return missing;
 }
 
-bool Outbox::overtaken(const Slot& slot, const Copies& missing) const {
+bool Outbox::is_put_off_by(uint32_t slot, const Copy& copy) const {
+  return progress_[slot].went_to(copy.id()) && slots_[slot].put_off[progress_[slot].place_of(copy.id())];
+}
+
+bool Outbox::overtaken(uint32_t slot, const Copies& missing) const {
   return std::ranges::all_of(missing, [&](const Copy& copy) {
-    const Sending* sent = slot.sent_to(copy.id());
-    if (sent == nullptr) return false;
-    const auto latest = acknowledged_up_to_.find(std::pair(copy.donor(), sent->socket));
-    return latest != acknowledged_up_to_.end() && latest->second > sent->at;
+    if (!progress_[slot].went_to(copy.id())) return false;
+    const auto latest = acknowledged_up_to_.find(std::pair(copy.donor(), slots_[slot].socket));
+    return latest != acknowledged_up_to_.end() && latest->second > slots_[slot].sent_at;
   });
 }
 
 Instant Outbox::review(Instant now) {
+  likely_targets_.forget();
+  Targets targets(context_.map);
   if (acknowledged_ || slot_of_.empty()) last_stall_.until = std::min(last_stall_.until, now);
   if (std::exchange(acknowledged_, false)) waiting_since_ = now;
   if (std::exchange(map_revision_, context_.map.revision()) != map_revision_) {
@@ -165,22 +177,22 @@ Instant Outbox::review(Instant now) {
     const Instant resend_at = slots_[slot].sent_at + resend_overtaken_after(round_trip_);
     next = now < resend_at ? resend_at : sent_.front().due;
     if (!overdue && now < resend_at) break;
-    const Copies missing = settle(slot);
+    const Copies missing = settle(slot, targets);
     if (missing.empty()) continue;
     Copies unheard;
     std::ranges::remove_copy_if(missing, std::back_inserter(unheard),
-                                std::bind_front(&Slot::put_off_by, &slots_[slot]));
+                                std::bind_front(&Outbox::is_put_off_by, this, slot));
     if (unheard.empty() && now < slots_[slot].sent_at + kResendPutOffAfter) {
       if (!overdue) break;
       post(sent_, slot, Slot::Stage::sent, now + resend_write_after(round_trip_));
       continue;
     }
-    if (unheard.empty()) slots_[slot].sendings = {};  // None of them was lost on the way.
+    if (unheard.empty()) progress_[slot].sendings = {};  // None of them was lost on the way.
     bool goes_first = false;
-    if (!overtaken(slots_[slot], unheard)) {
+    if (!overtaken(slot, unheard)) {
       if (!overdue) break;
       for (const Copy& copy : unheard) {
-        context_.fleet.note_unanswered(copy.donor(), slots_[slot].sendings);
+        context_.fleet.note_unanswered(copy.donor(), progress_[slot].sendings);
         share_.on_timeout(copy.donor(), slots_[slot].sent_at, now);
       }
       if (!unheard.empty() && last_stall_.until != kNever)
@@ -204,10 +216,11 @@ Instant Outbox::review(Instant now) {
 // A slow donor's round trip, and so its timeout, can be long. Pages that have new targets do not wait for it.
 void Outbox::redirect(Instant now) {
   redirect_at_ = kNever;
+  Targets targets(context_.map);
   for (const Posting& posting : sent_) {
     const Slot& slot = slots_[posting.slot];
     if (!is_live(posting) || now - slot.sent_at < kRedirectAfter) continue;
-    if (slot.has_new_target(settle(posting.slot))) enqueue(posting.slot, now);
+    if (progress_[posting.slot].has_new_target(settle(posting.slot, targets))) enqueue(posting.slot, now);
   }
 }
 
@@ -233,18 +246,19 @@ bool Outbox::is_stored(const Shipment::Comparison& comparison) const {
          context_.table.version(page) == comparison.version && context_.map.whole(extent_of(page));
 }
 
-void Outbox::on_reply(const Lane& lane, wire::Reader reader, Instant now) {
-  const wire::Header& header = lane.header;
-  if (!context_.hear(header, Direction::out)) return;
-  const auto items = reader.take<wire::PageItem>(header.count);
-  for (const wire::PageItem& item : items) {
+void Outbox::anticipate_reply(const Lane& lane, wire::Reader reader) const {
+  for (const wire::PageItem& item : reader.take<wire::PageItem>(lane.header.count)) {
     if (item.tag >= slots_.size()) continue;
     anticipate(item.tag);
     prefetch_for_write(&context_.channel.outbox_pages[item.tag]);
   }
-  for (const wire::PageItem& item : items) {
-    if (item.tag < slots_.size()) slot_of_.prefetch(slots_[item.tag].page);
-  }
+}
+
+void Outbox::on_reply(const Lane& lane, wire::Reader reader, Instant now) {
+  const wire::Header& header = lane.header;
+  if (!context_.hear(header, Direction::out)) return;
+  const auto items = reader.take<wire::PageItem>(header.count);
+  Targets targets(context_.map);
   time_reply(lane, items, now);
   for (const wire::PageItem& item : items) {
     if (item.tag >= slots_.size()) continue;
@@ -256,18 +270,20 @@ void Outbox::on_reply(const Lane& lane, wire::Reader reader, Instant now) {
         !context_.map.donors().is_current(copy->donor(), header))
       continue;
 
+    Progress& progress = progress_[item.tag];
     if (item.status == wire::Status::no_such_copy) {
       context_.map.remove(extent, item.copy);
+      targets.forget();
     } else if (item.status == wire::Status::working) {
-      for (Sending& sending : slot.sent) sending.put_off |= sending.copy == item.copy;
+      if (progress.went_to(item.copy)) slot.put_off.set(progress.place_of(item.copy));
     } else if (item.status == wire::Status::ok) {
-      slot.acknowledgements.at(context_.map.slot_of(extent, item.copy)) = {item.copy, header.stamp};
+      progress.acknowledgements.at(context_.map.slot_of(extent, item.copy)) = {item.copy, header.stamp};
       // Of a page that was sent twice, either sending may have been answered.
-      if (const Sending* sent = slot.sent_to(item.copy); sent != nullptr && !slot.resent) {
-        Instant& latest = acknowledged_up_to_[{copy->donor(), sent->socket}];
-        latest = std::max(latest, sent->at);
+      if (progress.went_to(item.copy) && !slot.resent) {
+        Instant& latest = acknowledged_up_to_[{copy->donor(), slot.socket}];
+        latest = std::max(latest, slot.sent_at);
       }
-      const Copies missing = settle(item.tag);
+      const Copies missing = settle(item.tag, targets);
       if (slot.stage == Slot::Stage::sent) use_share(slot, share_at(missing, now));
     }
   }
@@ -292,7 +308,7 @@ void Outbox::time_reply(const Lane& lane, std::span<const wire::PageItem> items,
            slots_[item.tag].stage >= Slot::Stage::queued;
   });
   const Slot* const slot = awaited != items.end() ? &slots_[awaited->tag] : nullptr;
-  const bool is_timed = slot != nullptr && std::ranges::none_of(slot->sent, &Sending::put_off);
+  const bool is_timed = slot != nullptr && slot->put_off.none();
   const DonorWindow::Reply reply =
       bulk_reply(lane, items.size(), is_timed ? std::optional(slot->sent_at) : std::nullopt,
                  is_timed && slot->resent, now);

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <bitset>
 #include <deque>
 
 #include "host/link/flow_share.h"
@@ -9,6 +10,7 @@
 #include "host/paging/context.h"
 #include "host/paging/evicting/comparing_odds.h"
 #include "host/paging/evicting/shipment.h"
+#include "host/paging/evicting/slot_index.h"
 
 namespace farfence::host {
 
@@ -51,6 +53,8 @@ class Outbox {
   Shipment claim(const Lane& lane, Instant now);
   void send(Shipment& shipment, Lane& lane) const { shipment.send(context_.channel, context_.sealer, lane); }
   void finish(const Shipment& shipment, Instant now);
+  // It needs no lock, and shortens the time for which `on_reply` holds that.
+  void anticipate_reply(const Lane& lane, wire::Reader reader) const;
   void on_reply(const Lane& lane, wire::Reader reader, Instant now);
 
   // Pages that will free their frames soon, as far as can be told.
@@ -68,22 +72,11 @@ class Outbox {
     wire::CopyId copy;
     uint64_t generation;  // It stands only as long as the donor's generation does.
   };
-  struct Sending {
-    wire::CopyId copy;
-    Instant at;
-    const Sender* socket;
-    bool put_off = false;  // Its donor has said that it arrived, and must wait.
-  };
+  // Workers take turns at a slot under the lock, and each cache line then moves. So this has only one.
   struct alignas(64) Slot {
-    enum class Stage : uint8_t {
-      free,
-      lent,
-      uncompared,
-      comparing,
-      queued,
-      sent,
-      blocked
-    } stage = Stage::free;
+    enum class Stage : uint8_t { free, lent, uncompared, comparing, queued, sent, blocked };
+
+    Stage stage = Stage::free;
     uint8_t readers = 0;  // Workers that are sealing it. It is not reused until they have finished.
     bool resent = false;
     bool shown = false;
@@ -92,22 +85,41 @@ class Outbox {
     wire::Version version = 0;  // Zero until first sent.
     Instant first_sent_at = kNever;
     Instant sent_at{};
-    Sendings sendings;                       // Since it last got a new target.
-    std::array<Sending, kMaxCopies> sent{};  // The last time round, in the order of the extent's copies.
-    uint64_t posting = 0;                    // Tells its current place in a queue from earlier ones.
-    std::array<Acknowledgement, kMaxCopies> acknowledgements{};  // In the order of the extent's copies.
+    const Sender* socket = nullptr;
+    // The donors that have said that its last sending arrived, and must wait. As in `Progress::sent`.
+    std::bitset<kMaxCopies> put_off;
+  };
+  // The rest of a slot, which counts only once that has a version. Arrays are in the order of the extent's
+  // copies.
+  struct alignas(64) Progress {
+    Sendings sendings;                            // Since it last got a new target.
+    std::array<wire::CopyId, kMaxCopies> sent{};  // The last time round.
+    std::array<Acknowledgement, kMaxCopies> acknowledgements{};
 
-    [[nodiscard]] const Sending* sent_to(wire::CopyId copy) const {
-      const auto* found = std::ranges::find(sent, copy, &Sending::copy);
-      return found == sent.end() ? nullptr : found;
+    // kMaxCopies if it was not sent there.
+    [[nodiscard]] size_t place_of(wire::CopyId copy) const {
+      return std::ranges::find(sent, copy) - sent.begin();
     }
-    [[nodiscard]] bool put_off_by(const Copy& copy) const {
-      const Sending* sending = sent_to(copy.id());
-      return sending != nullptr && sending->put_off;
-    }
+    [[nodiscard]] bool went_to(wire::CopyId copy) const { return place_of(copy) != kMaxCopies; }
     [[nodiscard]] bool has_new_target(const Copies& missing) const {
-      return std::ranges::any_of(missing, [&](const Copy& copy) { return sent_to(copy.id()) == nullptr; });
+      return std::ranges::any_of(missing, [&](const Copy& copy) { return !went_to(copy.id()); });
     }
+  };
+  // An extent's write targets, which are looked up once for pages in a row. It must not outlast a change of
+  // them.
+  class Targets {
+   public:
+    explicit Targets(const ExtentMap& map) : map_(map) {}
+    const Copies& of(Extent extent) {
+      if (std::exchange(extent_, extent) != extent) copies_ = map_.write_targets(extent);
+      return copies_;
+    }
+    void forget() { extent_ = kArenaExtents; }
+
+   private:
+    const ExtentMap& map_;
+    Extent extent_ = kArenaExtents;
+    Copies copies_;
   };
   struct Posting {
     uint32_t slot;
@@ -130,12 +142,13 @@ class Outbox {
   void set_stage(uint32_t slot, Slot::Stage stage);
   void post(std::deque<Posting>& queue, uint32_t slot, Slot::Stage stage, Instant due);
   [[nodiscard]] bool is_live(const Posting& posting) const;
-  [[nodiscard]] Copies unacknowledged(const Slot& slot, const Copies& targets) const;
+  [[nodiscard]] Copies unacknowledged(uint32_t slot, const Copies& targets) const;
   // The targets that have not acknowledged. If there is none, frees the frame; if the extent is short of
   // replicas, sets the page aside. In both cases nothing is returned.
-  Copies settle(uint32_t slot);
+  Copies settle(uint32_t slot, Targets& known);
+  [[nodiscard]] bool is_put_off_by(uint32_t slot, const Copy& copy) const;
   // Whether each donor that has yet to acknowledge it has acknowledged a later one.
-  [[nodiscard]] bool overtaken(const Slot& slot, const Copies& missing) const;
+  [[nodiscard]] bool overtaken(uint32_t slot, const Copies& missing) const;
   void redirect(Instant now);
   [[nodiscard]] Instant next_sending() const;
   void claim_comparisons(Shipment& shipment);
@@ -150,7 +163,7 @@ class Outbox {
   // Adds messages for the first page of the queue, and fills them with others. False if there is none.
   bool pack(Shipment& shipment, Rank rank, const Lane& lane, Instant now);
   // For a queued page: the targets that lack it. If there is none, it is no longer queued.
-  Copies unsent(uint32_t slot);
+  Copies unsent(uint32_t slot, Targets& known);
   // False if the page must wait for shorter messages. One with other targets is passed over.
   bool add_to(Packing& packing, uint32_t slot, const Copies& targets);
   void note_sending(uint32_t slot, const Copies& targets, const Packing& packing);
@@ -158,13 +171,16 @@ class Outbox {
 
   Context& context_;
   std::vector<Slot> slots_;
-  std::vector<uint32_t> free_;  // Last in, first out, so that few are ever touched.
-  absl::flat_hash_map<Page, uint32_t> slot_of_;
+  std::vector<Progress> progress_;
+  std::vector<uint64_t> postings_;  // Each tells its slot's current place in a queue from earlier ones.
+  std::vector<uint32_t> free_;      // Last in, first out, so that few are ever touched.
+  SlotIndex slot_of_;
   ComparingOdds odds_;
   std::deque<Posting> uncompared_;
   std::deque<Posting> queued_;
   // By a hash of their donors. Only an aid to filling messages.
   absl::flat_hash_map<uint64_t, std::deque<Posting>> queued_for_;
+  Targets likely_targets_{context_.map};  // Likewise. They are looked up again at each review.
   std::deque<Posting> sent_;
   absl::btree_set<uint32_t> blocked_;
   // By the time of sending. Answers keep their order only on one socket.

@@ -22,8 +22,8 @@ bool is_zeros(std::span<const std::byte, kPageBytes> page) {
 
 void Outbox::enqueue(uint32_t slot, Instant now) {
   post(queued_, slot, Slot::Stage::queued, now);
-  const Copies targets = context_.map.write_targets(extent_of(slots_[slot].page));
-  queued_for(unacknowledged(slots_[slot], targets)).push_back(queued_.back());
+  queued_for(unacknowledged(slot, likely_targets_.of(extent_of(slots_[slot].page))))
+      .push_back(queued_.back());
 }
 
 std::deque<Outbox::Posting>& Outbox::queued_for(const Copies& copies) {
@@ -73,12 +73,13 @@ bool Outbox::pack(Shipment& shipment, Rank rank, const Lane& lane, Instant now) 
     anticipate(queued_[index].slot);
     __builtin_prefetch(&context_.channel.outbox[queued_[index].slot]);
   }
+  Targets known(context_.map);
   Copies targets;
   uint32_t oldest = 0;
   for (; targets.empty(); queued_.pop_front()) {
     if (queued_.empty()) return false;
     oldest = queued_.front().slot;
-    if (is_live(queued_.front())) targets = unsent(oldest);
+    if (is_live(queued_.front())) targets = unsent(oldest, known);
   }
 
   Duration least_round_trip = round_trip_ = {};
@@ -104,21 +105,21 @@ bool Outbox::pack(Shipment& shipment, Rank rank, const Lane& lane, Instant now) 
   for (auto& similar = queued_for(targets); !similar.empty() && items.size() < packing.most;
        similar.pop_front()) {
     const Posting& next = similar.front();
-    if (is_live(next) && !add_to(packing, next.slot, unsent(next.slot))) break;
+    if (is_live(next) && !add_to(packing, next.slot, unsent(next.slot, known))) break;
   }
 
   context_.link.book(turn_, {Direction::out, rank, items.size(), donors}, now);
   return true;
 }
 
-Copies Outbox::unsent(uint32_t index) {
+Copies Outbox::unsent(uint32_t index, Targets& known) {
   const Slot& slot = slots_[index];
   if (slot.version == 0 && is_zeros(context_.channel.outbox[index])) {
     context_.table.set_version(slot.page, 0);
     free_frame(index);
     return {};
   }
-  return settle(index);
+  return settle(index, known);
 }
 
 bool Outbox::add_to(Packing& packing, uint32_t index, const Copies& targets) {
@@ -127,8 +128,10 @@ bool Outbox::add_to(Packing& packing, uint32_t index, const Copies& targets) {
   };
   if (targets.size() != packing.messages.size() || !std::ranges::all_of(targets, has_message)) return true;
   Slot& slot = slots_[index];
-  if (slot.has_new_target(targets)) slot.sendings = {};
-  const size_t most = std::min(packing.most, slot.sendings.next_pages(packing.longest));
+  Progress& progress = progress_[index];
+  if (slot.version == 0) progress = {};
+  if (progress.has_new_target(targets)) progress.sendings = {};
+  const size_t most = std::min(packing.most, progress.sendings.next_pages(packing.longest));
   if (packing.messages.front().items.size() >= most) return false;
   packing.most = most;
 
@@ -151,12 +154,15 @@ void Outbox::note_sending(uint32_t index, const Copies& targets, const Packing& 
   }
   slot.resent = slot.first_sent_at != kNever;
   slot.first_sent_at = std::min(slot.first_sent_at, now);
-  slot.sent = {};
+  slot.socket = packing.socket;
+  slot.put_off = {};
+  Progress& progress = progress_[index];
+  progress.sent = {};
   for (const Copy& copy : targets)
-    slot.sent.at(context_.map.slot_of(extent_of(slot.page), copy.id())) = {copy.id(), now, packing.socket};
+    progress.sent.at(context_.map.slot_of(extent_of(slot.page), copy.id())) = copy.id();
   if (in_flight_ == 0 && !slot.resent) waiting_since_ = now;
   slot.sent_at = now;
-  slot.sendings.add(now);
+  progress.sendings.add(now);
   post(sent_, index, Slot::Stage::sent,
        now + resend_write_again_after(now - slot.first_sent_at, round_trip_));
   use_share(slot, packing.share);

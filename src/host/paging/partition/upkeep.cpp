@@ -120,15 +120,16 @@ Instant Upkeep::use_link(Lane& lane, Shipment& shipment, Instant now) {
 }
 
 void Upkeep::take_reply(Lane& lane, Instant now) {
+  wire::Reader reader(lane.reply);
+  reader.take<wire::Header>();
+  if (lane.header.kind == wire::Kind::write) core_.outbox.anticipate_reply(lane, reader);
   Lock lock(core_.mutex);
-  take_answer(lane, now);
+  take_answer(lane, reader, now);
   announce_progress(lock);
 }
 
-void Upkeep::take_answer(const Lane& lane, Instant now) {
+void Upkeep::take_answer(const Lane& lane, wire::Reader reader, Instant now) {
   const wire::Header& header = lane.header;
-  wire::Reader reader(lane.reply);
-  reader.take<wire::Header>();
   if (header.kind == wire::Kind::read) {
     core_.read_back.on_reply(lane, now);
   } else if (header.kind == wire::Kind::write) {

@@ -23,7 +23,7 @@ class Upkeep {
   Instant tend_copies(Lane& lane, Instant now);
   [[nodiscard]] bool awaits_rebuild() const;
   Instant use_link(Lane& lane, Shipment& shipment, Instant now);
-  void take_answer(const Lane& lane, Instant now);
+  void take_answer(const Lane& lane, wire::Reader reader, Instant now);
   void announce_progress(Lock& lock);
 
   PartitionCore& core_;
