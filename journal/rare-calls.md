@@ -21,10 +21,10 @@ A process has 256 GiB of far addresses. One that keeps 256 MiB of private mappin
 | Call on far memory | Behaviour |
 |---|---|
 | `mmap`, `brk`, `mprotect` | Commit when pages become accessible, `MAP_NORESERVE` or not, and fail with `ENOMEM` if that is refused. `PROT_NONE` is free. Other address hints outside far memory, and `MAP_POPULATE`, are ignored |
-| `mprotect` that takes writing away | Writes dirty pages back first. In a program that keeps giving it back, up to 128 pages stay resident instead |
-| A heap that keeps growing | Is committed and filled ahead by a quarter of its growth, 16 MiB at most. Those pages stay inaccessible until it reaches them |
+| `mprotect` that takes writing away | Leaves dirty pages in the cache if they lie in runs of 32 on average, or in up to eight ranges of 1 MiB in a program that keeps giving it back. It writes others back first |
+| A heap that keeps growing | Is committed and filled ahead by a quarter of its growth, from 1 to 16 MiB. Those pages stay inaccessible until it reaches them |
 | `mremap` | Grows in place if it can. Otherwise it moves, and leaves room for later growth. Pinned pages cannot move: `EBUSY` |
-| `MADV_DONTNEED`, `MADV_FREE` | Give zeros at once. Small discards by glibc, or by a shared jemalloc, mimalloc or tcmalloc, are zeroed in place and keep their frames: an eighth of the process's and 16 MiB at most |
+| `MADV_DONTNEED`, `MADV_FREE` | Give zeros at once, except that `MADV_FREE` keeps pages that a program frees and uses again while it does not page. Small discards by glibc, or by a shared jemalloc, mimalloc or tcmalloc, are zeroed in place and keep their frames: an eighth of the process's and 16 MiB at most |
 | `malloc_trim` | Leaves 1 MiB at the top of the heap |
 | Same-page merging, as with systemd's `MemoryKSM=yes` | Never applies to far memory. `PR_SET_MEMORY_MERGE` fails with `EINVAL` once the program has started, but an inherited setting still holds for local memory |
 | `MADV_DONTFORK`, `MADV_WIPEONFORK`, `MADV_POPULATE_*` | As in Linux. Advice about speed is accepted and ignored |
@@ -93,7 +93,7 @@ Direct reads from some network file systems, kernel TLS and the reads of FUSE an
 - **A handler for `SIGSYS`.** In a run the filter traps the calls that bypass libc, and this serves them. The signal stays unblocked, but the program sees
   its own action and mask, and gets any other `SIGSYS` as they say.
 - In a Go program, one function of the runtime is diverted.
-- `LD_PRELOAD` and `FARFENCE_RUN` in the environment. With a far heap, glibc's `malloc` starts with its mmap threshold at 32 MiB and its trim threshold at 64 MiB.
+- `LD_PRELOAD` and `FARFENCE_RUN` in the environment.
 
 ## Tests
 

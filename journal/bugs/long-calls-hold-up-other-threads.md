@@ -15,6 +15,8 @@ An `mremap` or `mlock` of up to 4 MiB may borrow it. That needed a fifth hold, u
 
 Another model then showed that a second long `mprotect` borrowed the mutex and kept it. It now waits its turn.
 
+**Third fix.** `mprotect` [no longer writes long runs of pages back](../habits.md#sealing). The tests' programs now ask for that with `MADV_PAGEOUT`.
+
 **Left.** A step lets in about one call, so with 48 threads that model saw each wait over a second at 250 Mbit/s. A small `mremap` with its `mmap`s and `munmap` took 1.2 s there in 2 of 20 runs on busy cores.
 A larger `mremap` or `mlock`, an `mprotect` that must write back over 4 MiB, `fork`, and the library's calls still wait for the whole call. All do if a move's destination is partly unmapped and partly in use, or while its pages are copied out to local memory.
 Two long moves that both lend would need more holds than the channel has, and a daemon of 0.6.0 would not honour further ones.

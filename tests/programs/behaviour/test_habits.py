@@ -1,4 +1,4 @@
-"""Memory that fits its reservation costs few faults, no traffic and no needless frames. These count, and time nothing."""
+"""Memory that fits its reservation costs few faults, no traffic and no needless frames. Nothing here is timed."""
 
 import random
 import re
