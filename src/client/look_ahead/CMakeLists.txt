@@ -6,7 +6,7 @@ farfence_loaded_code(farfence_interpreter)
 target_compile_options(farfence_interpreter PRIVATE -fno-tree-slp-vectorize)
 
 # The preload library again, for `farfence run --look-ahead`. So no other program loads any of this, or Zydis.
-add_library(farfence_looks OBJECT busy_memory.cpp local_copies.cpp looker.cpp programs_pages.cpp start.cpp)
+add_library(farfence_looks OBJECT local_copies.cpp looker.cpp programs_pages.cpp start.cpp)
 farfence_loaded_code(farfence_looks)
 farfence_preload_library(farfence-look-ahead $<TARGET_OBJECTS:farfence_interpreter> $<TARGET_OBJECTS:farfence_looks>)
 target_link_libraries(farfence-look-ahead PRIVATE Zydis)

@@ -6,13 +6,11 @@ namespace farfence::client::look {
 namespace {
 
 // The journal has the measurements behind these: look-ahead.md.
-constexpr uint64_t kMissTicks = 30 * kTicksPerMicrosecond;      // What a page that is found saves.
-constexpr uint64_t kPatienceTicks = 25 * kTicksPerMicrosecond;  // From one such page to the next.
+constexpr uint64_t kFaultTicks = 10 * kTicksPerMicrosecond;  // Into the handler, and out again.
 constexpr uint64_t kLongestTicks = 300 * kTicksPerMicrosecond;
-constexpr uint64_t kMicrosecondsBetweenArrivals = 60;
 constexpr int kJumpsBetweenChecks = 24;
 constexpr uint32_t kLooksBetweenClearings = 1 << 17;
-constexpr uint32_t kVisitsBetweenTrials = 16;
+constexpr uint32_t kVisitsBetweenTrials = 32;
 
 uintptr_t thread_base() { return reinterpret_cast<uintptr_t>(__builtin_thread_pointer()); }
 
@@ -27,37 +25,36 @@ void Looker::look(const Attachment& attachment, const ucontext_t& interrupted) {
     return;
   }
   if (code_.is_full() || ++looks_ % kLooksBetweenClearings == 0) code_.clear();
-  pages_.begin_look(attachment, BusyMemory(registers[REG_RSP], thread_base()));
-  uint64_t lost = run(interrupted);
+  const uint64_t began = __rdtsc();
+  pages_.begin_look(attachment, registers[REG_RSP]);
+  const uint64_t came_at = run(interrupted, began);
   pages_.let_go();
-  lost += await_pages();
+  await_pages();
 
-  const size_t found = std::max<size_t>(pages_.count_come(), 1) - 1;  // The first is its own.
-  const auto gain = static_cast<int64_t>((found * kMissTicks) - std::min(lost, 2 * kMissTicks));
-  place.gain += static_cast<int32_t>((gain - place.gain) / 32);
+  const ProgramsPages::Arrivals arrivals = pages_.arrivals();
+  judge(place, began, came_at, arrivals);
   ++counts.made;
-  counts.pages_found += found;
-  counts.pages_guessed += pages_.count_come(channel::kHintGuessed);
+  counts.pages_found += arrivals.further;
+  counts.pages_guessed += arrivals.guessed;
 }
 
-// It starts afresh once its own page has come, since that makes more known.
-uint64_t Looker::run(const ucontext_t& interrupted) {
-  const uint64_t began = __rdtsc();
-  uint64_t waited_until = began;
-  uint64_t found_at = began;
-  bool has_own_page = false;
+// It starts afresh once its own page has come, since that makes more known. From then on it goes on while it
+// waits for a page anyway, or finds them sooner than the thread would by missing.
+uint64_t Looker::run(const ucontext_t& interrupted, uint64_t began) {
+  uint64_t came_at = 0;
+  uint64_t found_at = 0;
   machine_.start_at(interrupted, thread_base());
   for (;;) {
     const int32_t finds = machine_.finds;
     const bool goes_on = machine_.run(kJumpsBetweenChecks) && !pages_.has_hinted_enough();
     const uint64_t now = __rdtsc();
     if (machine_.finds != finds) found_at = now;
-    if (!has_own_page || !pages_.have_all_come()) waited_until = now;
-    const bool is_over = !goes_on || (waited_until != now && now - found_at > kPatienceTicks);
-    if ((has_own_page && is_over) || now - began > kLongestTicks) return now - waited_until;
-    if (!has_own_page && nudged_page_has_come()) {
-      has_own_page = true;
-      found_at = now;
+    if (now - began > kLongestTicks) return came_at != 0 ? came_at : now;
+    if (came_at != 0) {
+      if (!goes_on || (now - found_at > ticks_for_miss() / 2 && pages_.arrivals().awaited == 0))
+        return came_at;
+    } else if (nudged_page_has_come()) {
+      came_at = found_at = now;
       pages_.let_go();
       machine_.start_at(interrupted, thread_base());
     } else if (!goes_on) {
@@ -67,14 +64,28 @@ uint64_t Looker::run(const ucontext_t& interrupted) {
   }
 }
 
-uint64_t Looker::await_pages() const {
-  for (size_t come = pages_.count_come(); !pages_.have_all_come(); come = pages_.count_come()) {
-    for (const SpinBudget spin(kMicrosecondsBetweenArrivals);
-         pages_.count_come() == come && !pages_.have_all_come();) {
-      if (!spin.pause()) return kMicrosecondsBetweenArrivals * kTicksPerMicrosecond;
+// For as long as they keep coming. The daemon may have dropped a guess.
+void Looker::await_pages() const {
+  uint32_t awaited = UINT32_MAX;
+  for (uint64_t came_at = 0; awaited != 0; _mm_pause()) {
+    if (const uint32_t left = pages_.arrivals().awaited; left < awaited) {
+      awaited = left;
+      came_at = __rdtsc();
+    } else if (__rdtsc() - came_at > ticks_for_miss()) {
+      return;
     }
   }
-  return 0;
 }
+
+// Each page saves a miss, and all the time since its own came is lost. No one look counts for much, since its
+// thread may have been preempted.
+void Looker::judge(Place& place, uint64_t began, uint64_t came_at, const ProgramsPages::Arrivals& arrivals) {
+  usual_wait_ = ((15 * usual_wait_) + std::min({came_at - began, 2 * usual_wait_, kLongestTicks / 2})) / 16;
+  const uint64_t saved = (arrivals.further * ticks_for_miss()) + (arrivals.made_writable * kFaultTicks);
+  const uint64_t lost = std::min<uint64_t>(__rdtsc() - came_at, saved + (2 * ticks_for_miss()));
+  place.gain += static_cast<int32_t>((static_cast<int64_t>(saved - lost) - place.gain) / 32);
+}
+
+uint64_t Looker::ticks_for_miss() const { return kFaultTicks + usual_wait_; }
 
 }  // namespace farfence::client::look

@@ -21,13 +21,16 @@ class Looker {
     uint32_t visits;
   };
 
-  // Both return the ticks that were spent while no page was on its way.
-  uint64_t run(const ucontext_t& interrupted);
-  [[nodiscard]] uint64_t await_pages() const;
+  // Returns when the thread's own page came, or else when it gave up.
+  uint64_t run(const ucontext_t& interrupted, uint64_t began);
+  void await_pages() const;
+  void judge(Place& place, uint64_t began, uint64_t came_at, const ProgramsPages::Arrivals& arrivals);
+  [[nodiscard]] uint64_t ticks_for_miss() const;
 
   ProgramsPages pages_;
   Machine machine_;
   uint32_t looks_ = 0;
+  uint64_t usual_wait_ = 20 * kTicksPerMicrosecond;  // From the start of a look until its own page comes.
   std::array<Place, 1021> places_;
   LocalCopies copies_;
   Code code_;

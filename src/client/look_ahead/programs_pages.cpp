@@ -1,5 +1,7 @@
 #include "client/look_ahead/programs_pages.h"
 
+#include <utility>
+
 #include "client/evictor/order_steps.h"
 
 namespace farfence::client::look {
@@ -8,8 +10,6 @@ namespace {
 static_assert(Pages::kMost <= LookedAt::kMostPages);
 
 constinit const std::array<std::byte, kPageBytes> kPageOfZeros{};
-
-Page page_in(uint32_t hint) { return (hint % channel::kHintGuessed) - 1; }
 
 // The steps of an order that is settled meanwhile may be torn. The next one waits for this look.
 bool is_under_order(const channel::Channel& channel, Page page) {
@@ -33,25 +33,16 @@ bool is_dropped(const channel::Drops& drops, Page page) {
 
 }  // namespace
 
-void ProgramsPages::begin_look(const Attachment& attachment, const BusyMemory& busy) {
+void ProgramsPages::begin_look(const Attachment& attachment, uintptr_t stack) {
   arena_ = &attachment.arena;
   channel_ = &attachment.host.evictor.channel();
   hint_count_ = 0;
-  busy_ = busy;
+  constexpr size_t kRedZoneBytes = 128;
+  top_of_stack_ = page_start(stack - kRedZoneBytes);
   copies_.begin_look();
 }
 
 void ProgramsPages::let_go() { listed_.count.store(0, std::memory_order_release); }
-
-// The page stays listed only if it has contents.
-const std::byte* ProgramsPages::while_listed(uintptr_t address, auto find_contents) {
-  const uint32_t place = listed_.count.load(std::memory_order_relaxed);
-  listed_.pages[place].store(address, std::memory_order_relaxed);
-  listed_.count = place + 1;
-  const std::byte* const contents = find_contents();
-  if (contents == nullptr) listed_.count.store(place, std::memory_order_release);
-  return contents;
-}
 
 const std::byte* ProgramsPages::find(uintptr_t address) {
   const uint64_t page = arena_->page_of(address);
@@ -61,19 +52,17 @@ const std::byte* ProgramsPages::find(uintptr_t address) {
     hint(page, /*for_write=*/false);
     return nullptr;
   }
-  return while_listed(address, [&] { return find_resident(page); });
+  const uint32_t place = listed_.count.load(std::memory_order_relaxed);
+  listed_.pages[place].store(address, std::memory_order_relaxed);
+  listed_.count = place + 1;
+  const std::byte* const contents = find_resident(page);
+  if (contents == nullptr) listed_.count.store(place, std::memory_order_release);
+  return contents;
 }
 
-// A copy shows that the page was lately in the page table, and no device's.
 const std::byte* ProgramsPages::find_local(uintptr_t address) {
-  const auto direct = [&] {
-    return BusyMemory::stays_readable(address) ? reinterpret_cast<const std::byte*>(address) : nullptr;
-  };
-  if (busy_.has(address) && copies_.find(address) != nullptr) {
-    if (const std::byte* const contents = while_listed(address, direct)) return contents;
-  }
-  return copies_.find(address,
-                      busy_.is_top_of_stack(address) ? LocalCopies::Age::fresh : LocalCopies::Age::any);
+  const bool is_top_of_stack = address - top_of_stack_ <= kPageBytes;
+  return copies_.find(address, is_top_of_stack ? LocalCopies::Age::fresh : LocalCopies::Age::any);
 }
 
 // Pages that were filled ahead of a heap are marked as writable, but may still be closed.
@@ -99,24 +88,31 @@ void ProgramsPages::note_write(uintptr_t address) {
 }
 
 void ProgramsPages::hint(Page page, bool for_write) {
-  const auto covers = [&](uint32_t earlier) {
-    return page_in(earlier) == page && (!for_write || (earlier & channel::kHintForWrite) != 0);
-  };
-  if (has_hinted_enough() || std::ranges::any_of(hints(), covers)) return;
+  const auto earlier = std::span(hints_).first(hint_count_);
+  if (const auto same = std::ranges::find(earlier, page, &Hint::page); same != earlier.end()) {
+    if (!for_write || std::exchange(same->for_write, true)) return;
+  } else {
+    if (has_hinted_enough()) return;
+    hints_[hint_count_++] = {page, for_write, !channel_->resident.test(page), machine_.has_guessed};
+    ++machine_.finds;
+  }
   const uint32_t word = (page + 1) | (for_write ? channel::kHintForWrite : 0) |
                         (machine_.has_guessed ? channel::kHintGuessed : 0);
-  hints_[hint_count_++] = word;
-  ++machine_.finds;
   channel::Hints& ring = channel_->hints;
   ring.slots[ring.claimed++ % channel::kHintSlots].store(word, std::memory_order_release);
 }
 
-size_t ProgramsPages::count_come(uint32_t marks) const {
-  return std::ranges::count_if(hints(), [&](uint32_t hint) {
-    return (hint & marks) == marks &&
-           ((hint & channel::kHintForWrite) != 0 ? channel_->unprotected : channel_->resident)
-               .test(page_in(hint));
-  });
+ProgramsPages::Arrivals ProgramsPages::arrivals() const {
+  Arrivals count;
+  for (const Hint& hint : std::span(hints_).first(hint_count_)) {
+    if (!(hint.was_absent ? channel_->resident : channel_->unprotected).test(hint.page)) {
+      ++count.awaited;
+    } else if (&hint != hints_.data()) {
+      ++(hint.was_absent ? count.further : count.made_writable);
+      count.guessed += hint.was_absent && hint.is_guessed ? 1 : 0;
+    }
+  }
+  return count;
 }
 
 }  // namespace farfence::client::look

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "client/attachment.h"
-#include "client/look_ahead/busy_memory.h"
 #include "client/look_ahead/local_copies.h"
 #include "client/look_ahead/machine.h"
 #include "client/looked_at.h"
@@ -14,7 +13,7 @@ class ProgramsPages final : public Pages {
   ProgramsPages(LookedAt& listed, LocalCopies& copies, Machine& machine)
       : listed_(listed), copies_(copies), machine_(machine) {}
 
-  void begin_look(const Attachment& attachment, const BusyMemory& busy);
+  void begin_look(const Attachment& attachment, uintptr_t stack);
   // After this the machine must not run until it has been started again.
   void let_go();
 
@@ -22,16 +21,27 @@ class ProgramsPages final : public Pages {
   void note_write(uintptr_t address) override;
 
   [[nodiscard]] bool has_hinted_enough() const { return hint_count_ == kMostHints; }
-  // Of the pages that it has hinted, with at least these marks.
-  [[nodiscard]] size_t count_come(uint32_t marks = 0) const;
-  [[nodiscard]] bool have_all_come() const { return count_come() == hint_count_; }
+
+  // Of the pages that it has hinted.
+  struct Arrivals {
+    uint32_t awaited = 0;
+    uint32_t further = 0;  // Than the first, which is the one that the thread has faulted on.
+    uint32_t guessed = 0;  // Of those.
+    uint32_t made_writable = 0;
+  };
+  [[nodiscard]] Arrivals arrivals() const;
 
  private:
   static constexpr size_t kMostHints = 64;
 
-  [[nodiscard]] std::span<const uint32_t> hints() const { return std::span(hints_).first(hint_count_); }
+  struct Hint {
+    Page page;
+    bool for_write;
+    bool was_absent;
+    bool is_guessed;
+  };
+
   [[nodiscard]] bool is_staying(Page page) const;
-  const std::byte* while_listed(uintptr_t address, auto find_contents);
   const std::byte* find_local(uintptr_t address);
   const std::byte* find_resident(Page page);
   void hint(Page page, bool for_write);
@@ -41,9 +51,9 @@ class ProgramsPages final : public Pages {
   Machine& machine_;
   const Arena* arena_ = nullptr;
   channel::Channel* channel_ = nullptr;
-  BusyMemory busy_;
+  uintptr_t top_of_stack_ = 0;
   size_t hint_count_ = 0;
-  std::array<uint32_t, kMostHints> hints_{};
+  std::array<Hint, kMostHints> hints_{};
 };
 
 }  // namespace farfence::client::look

@@ -5,7 +5,6 @@
 #include "client/look_ahead/translation.h"
 #include "client/os/fatal_calls.h"
 #include "client/os/kernel_files.h"
-#include "client/preload/around_calls.h"
 #include "client/preload/nudges.h"
 #include "client/traps/call_filter.h"
 
@@ -68,8 +67,6 @@ const char* obstacle() {
   if (const char* const reason = obstacle()) {
     complain({arguments[0] != nullptr ? arguments[0] : "", " does not look ahead, since ", reason});
   } else {
-    BusyMemory::start();
-    around_calls = BusyMemory::serve_call;
     work_while_waiting = look_ahead;
   }
 }

@@ -10,7 +10,6 @@
 #include "client/os/libc_names.h"
 #include "client/os/pages.h"
 #include "client/os/site_list.h"
-#include "client/preload/around_calls.h"
 #include "client/preload/code_layout.h"
 #include "client/preload/early_memory.h"
 #include "client/preload/environment.h"
@@ -145,18 +144,14 @@ std::optional<long> serve(Attachment& attachment, SystemCall& call) {
   return handle_system_call(attachment, call);
 }
 
-std::optional<long> serve_in_guarded_place(SystemCall& call) {
+std::optional<long> handle_preloaded_call(SystemCall& call) {
+  if (own_attachment == nullptr) return std::nullopt;
   const uintptr_t place = guarded_place_for(call);
   if (place == call.arguments[0]) return serve(*own_attachment, call);
   SystemCall moved = call;  // The caller's registers must stay as they are.
   moved.arguments[0] = place;
   const std::optional<long> result = serve(*own_attachment, moved);
   return result ? result : own_system_call(moved.number, moved.arguments);
-}
-
-std::optional<long> handle_preloaded_call(SystemCall& call) {
-  if (own_attachment == nullptr) return std::nullopt;
-  return around_calls != nullptr ? around_calls(call, serve_in_guarded_place) : serve_in_guarded_place(call);
 }
 
 [[noreturn]] void give_up(std::string_view reason) {

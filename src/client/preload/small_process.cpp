@@ -17,21 +17,24 @@
 namespace farfence::client {
 namespace {
 
+// To search more would take longer than to attach.
+constexpr size_t kMostBytesSearched = 4 << 20;
+
 // These change their root or user only to start another program.
 constexpr auto kLaunchers = std::to_array<std::string_view>(
     {"chroot", "nsenter", "runuser", "setpriv", "start-stop-daemon", "su", "sudo", "unshare"});
 
-bool may_have_call(const LoadedCode& segment, size_t most_bytes) {
+bool may_have_call(const LoadedCode& segment) {
   const auto is_no_call = [&](uintptr_t site) {
     return segment.is_in_other_instruction(reinterpret_cast<uint8_t*>(site - 2));
   };
-  return segment.code.size() > most_bytes || !are_readable(segment.code) ||
+  return segment.code.size() > kMostBytesSearched || !are_readable(segment.code) ||
          !for_each_call_site(segment.code, reinterpret_cast<uintptr_t>(segment.code.data()), is_no_call);
 }
 
 // The file stands for the loaded library, so its code and its table of functions must lie as they will in
 // memory.
-bool may_have_call(Code file, uint64_t code_offset, size_t most_bytes) {
+bool may_have_call(Code file, uint64_t code_offset) {
   const auto& header = *reinterpret_cast<const ElfW(Ehdr)*>(file.data());
   const auto has = [&](uint64_t offset, uint64_t bytes) {
     return offset <= file.size() && bytes <= file.size() - offset;
@@ -47,7 +50,7 @@ bool may_have_call(Code file, uint64_t code_offset, size_t most_bytes) {
     if (segment.p_vaddr != segment.p_offset || !has(segment.p_offset, segment.p_memsz)) return true;
     if (is_code && page_start(segment.p_offset) == code_offset) code = object.dlpi_addr + segment.p_vaddr;
   }
-  return !code || may_have_call(LoadedCode::in_object(object, *code), most_bytes);
+  return !code || may_have_call(LoadedCode::in_object(object, *code));
 }
 
 // Those of libc and the loader are diverted, and the vDSO's only tell the time.
@@ -77,33 +80,28 @@ bool names_other_user(std::span<const uint64_t> ids) {
 // A library that has started before this one may have made a thread. An ancestor's filter of libfarfence
 // would refuse calls on the break.
 bool may_start_small() {
-  return !has_made_threads() && (!has_library_filter() || has_run_filter()) && !has_code_for_unseen_calls();
-}
-
-bool has_code_for_unseen_calls(size_t most_bytes) {
-  const auto search = [](dl_phdr_info* object, size_t, void* most) {
+  if (has_made_threads() || (has_library_filter() && !has_run_filter())) return false;
+  const auto search = [](dl_phdr_info* object, size_t, void*) {
     for (const ElfW(Phdr) & segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
       if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0) continue;
       const LoadedCode loaded = LoadedCode::in_object(*object, object->dlpi_addr + segment.p_vaddr);
-      if (segment.p_flags != (PF_R | PF_X) ||
-          (!are_calls_known(loaded.code) && may_have_call(loaded, *static_cast<size_t*>(most))))
+      if (segment.p_flags != (PF_R | PF_X) || (!are_calls_known(loaded.code) && may_have_call(loaded)))
         return 1;
     }
     return 0;
   };
-  return for_each_object(search, &most_bytes) != 0;
+  return for_each_object(search, nullptr) == 0;
 }
 
 // The loader has yet to map the later segments, so this looks at the file.
-bool may_make_unseen_calls(const SystemCall& call, size_t most_bytes) {
+bool may_make_unseen_calls(const SystemCall& call) {
   const auto [hint, bytes, protection, flags, fd, offset] = call.arguments;
   if ((protection & PROT_EXEC) == 0) return false;
   struct stat status{};
   if (protection != (PROT_READ | PROT_EXEC) || sys(SYS_fstat, fd, &status) < 0) return true;
   const long file = sys_mmap(0, status.st_size, PROT_READ, MAP_PRIVATE, static_cast<int>(fd));
   if (file < 0) return true;
-  const bool found =
-      may_have_call(Code(reinterpret_cast<uint8_t*>(file), status.st_size), offset, most_bytes);
+  const bool found = may_have_call(Code(reinterpret_cast<uint8_t*>(file), status.st_size), offset);
   sys(SYS_munmap, file, status.st_size);
   return found;
 }

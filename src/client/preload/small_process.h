@@ -7,15 +7,10 @@
 
 namespace farfence::client {
 
-// To search more would take longer than to attach.
-inline constexpr size_t kMostBytesSearched = 4 << 20;
-
 // At the start of a program. None may if any of its code but libc's may make a system call.
 bool may_start_small();
 // Whether the code that the loader maps, if any, may make one. For each mmap of the loader's.
-bool may_make_unseen_calls(const SystemCall& call, size_t most_bytes = kMostBytesSearched);
-// The same for the code that is loaded already. Both say yes of a longer piece, without a search.
-bool has_code_for_unseen_calls(size_t most_bytes = kMostBytesSearched);
+bool may_make_unseen_calls(const SystemCall& call);
 
 // Threads, rings, new code and sandboxes need the filter first, or would keep it or the daemon out.
 bool must_attach_before(const SystemCall& call);
