@@ -6,7 +6,7 @@ namespace farfence::client::look {
 namespace {
 
 // The journal has the measurements behind these: look-ahead.md.
-constexpr uint64_t kFaultTicks = 10 * kTicksPerMicrosecond;  // Into the handler, and out again.
+constexpr uint64_t kFaultTicks = 20 * kTicksPerMicrosecond;  // Into the handler, and out again.
 constexpr uint64_t kLongestTicks = 300 * kTicksPerMicrosecond;
 constexpr int kJumpsBetweenChecks = 24;
 constexpr uint32_t kLooksBetweenClearings = 1 << 17;
