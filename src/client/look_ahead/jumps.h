@@ -2,6 +2,8 @@
 // the machine's budget, so no code can keep it running.
 #pragma once
 
+#include <utility>
+
 #include "client/look_ahead/code.h"
 #include "client/look_ahead/operations.h"
 
@@ -46,8 +48,8 @@ inline Op* jump_to_value(Machine& machine, Op& op) {
   const bool is_new = op.taken == 0 && op.passed == 0;
   const bool usual = is_new ? op.scale != 0 : op.taken > op.passed;
   if (!is_new && (op.taken == 0 || op.passed == 0)) return usual;
-  if (op.immediate != machine.finds) op.guesses = 0;
-  op.immediate = machine.finds;
+  const auto finds = static_cast<int32_t>(machine.finds);
+  if (std::exchange(op.immediate, finds) != finds) op.guesses = 0;
   return ++op.guesses % (is_new ? 3 : 2) == 0 ? !usual : usual;
 }
 

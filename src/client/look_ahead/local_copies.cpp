@@ -2,6 +2,8 @@
 
 #include <sys/uio.h>
 
+#include <utility>
+
 namespace farfence::client::look {
 namespace {
 
@@ -13,18 +15,37 @@ bool is_in_page_table(uintptr_t page) {
          node >= 0;
 }
 
-// Through this thread, since the process's first may have ended.
-bool have_kernel_copy(uintptr_t page, std::span<std::byte, kPageBytes> room) {
-  const iovec from{reinterpret_cast<void*>(page), kPageBytes};
-  const iovec to{room.data(), kPageBytes};
-  return raw_system_call(SYS_process_vm_readv,
-                         {static_cast<uint64_t>(sys(SYS_gettid)), reinterpret_cast<uintptr_t>(&to), 1,
-                          reinterpret_cast<uintptr_t>(&from), 1, 0}) == kPageBytes;
+// Returns how many bytes it has copied. It names this thread, since the process's first may have ended.
+long have_kernel_copy(uintptr_t address, std::span<std::byte> room) {
+  const iovec from{reinterpret_cast<void*>(address), room.size()};
+  const iovec to{room.data(), room.size()};
+  return std::max(0L, raw_system_call(SYS_process_vm_readv, {static_cast<uint64_t>(sys(SYS_gettid)),
+                                                             reinterpret_cast<uintptr_t>(&to), 1,
+                                                             reinterpret_cast<uintptr_t>(&from), 1, 0}));
 }
 
 }  // namespace
 
-const std::byte* LocalCopies::find(uintptr_t page, Age age) {
+void LocalCopies::begin_look(uintptr_t stack) {
+  constexpr size_t kRedZoneBytes = 128;
+  ++look_;
+  stack_ = page_start(stack - kRedZoneBytes);
+  stack_bytes_ = -1;
+}
+
+// The stack's pages were lately in the page table, which saves asking again.
+const std::byte* LocalCopies::find(uintptr_t page) {
+  const size_t offset = page - stack_;
+  if (offset >= top_of_stack_.size()) return find_recent(page);
+  if (stack_bytes_ < 0) {
+    size_t bytes = 0;
+    while (bytes < top_of_stack_.size() && find_recent(stack_ + bytes) != nullptr) bytes += kPageBytes;
+    stack_bytes_ = have_kernel_copy(stack_, std::span(top_of_stack_).first(bytes));
+  }
+  return std::cmp_less(offset, stack_bytes_) ? &top_of_stack_[offset] : find_recent(page);
+}
+
+const std::byte* LocalCopies::find_recent(uintptr_t page) {
   const uint64_t number = page / kPageBytes;
   const auto ways =
       std::span(copies_).subspan((number ^ (number >> 6) ^ (number >> 12)) * kWays % kCopies, kWays);
@@ -34,7 +55,7 @@ const std::byte* LocalCopies::find(uintptr_t page, Age age) {
     if (copy->read_in == look_) return nullptr;
     *copy = {.page = page};
   }
-  if (look_ - copy->made_in >= (age == Age::fresh ? 1 : copy->trust)) renew(*copy);
+  if (look_ - copy->made_in >= copy->trust) renew(*copy);
   copy->read_in = look_;
   return copy->is_readable ? contents_of(*copy).data() : nullptr;
 }
@@ -42,7 +63,7 @@ const std::byte* LocalCopies::find(uintptr_t page, Age age) {
 void LocalCopies::renew(Copy& copy) {
   constexpr uint32_t kLeastTrust = 32;
   constexpr uint32_t kMostTrust = 4096;
-  const bool is_readable = is_in_page_table(copy.page) && have_kernel_copy(copy.page, arrival_);
+  const bool is_readable = is_in_page_table(copy.page) && have_kernel_copy(copy.page, arrival_) != 0;
   const bool has_changed = is_readable != copy.is_readable || (is_readable && arrival_ != contents_of(copy));
   if (is_readable && has_changed) contents_of(copy) = arrival_;
   copy.is_readable = is_readable;

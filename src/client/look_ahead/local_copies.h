@@ -15,11 +15,10 @@ namespace farfence::client::look {
 // the less its page changes. Old contents can only give wrong hints. All zeros is a valid, empty one.
 class LocalCopies {
  public:
-  enum class Age : uint8_t { any, fresh };
-
-  void begin_look() { ++look_; }
+  // The top of the thread's stack is copied for each look.
+  void begin_look(uintptr_t stack);
   // Null if it cannot be read. It stays valid until the next look begins.
-  const std::byte* find(uintptr_t page, Age age = Age::any);
+  const std::byte* find(uintptr_t page);
 
  private:
   static constexpr size_t kWays = 4;
@@ -35,12 +34,16 @@ class LocalCopies {
     bool is_readable;
   };
 
+  const std::byte* find_recent(uintptr_t page);
   void renew(Copy& copy);
   Contents& contents_of(const Copy& copy) { return contents_[&copy - copies_.data()]; }
 
   uint64_t look_;
+  uintptr_t stack_;
+  long stack_bytes_;  // That have been copied. Negative until the look needs them.
   std::array<Copy, kCopies> copies_;
   alignas(kPageBytes) Contents arrival_;
+  std::array<std::byte, 2 * kPageBytes> top_of_stack_;
   std::array<Contents, kCopies> contents_;
 };
 

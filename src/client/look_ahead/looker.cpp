@@ -8,6 +8,7 @@ namespace {
 // The journal has the measurements behind these: look-ahead.md.
 constexpr uint64_t kFaultTicks = 20 * kTicksPerMicrosecond;  // Into the handler, and out again.
 constexpr uint64_t kLongestTicks = 300 * kTicksPerMicrosecond;
+constexpr uint32_t kFindsWorthKeeping = 2;
 constexpr int kJumpsBetweenChecks = 24;
 constexpr uint32_t kLooksBetweenClearings = 1 << 17;
 constexpr uint32_t kVisitsBetweenTrials = 32;
@@ -38,23 +39,25 @@ void Looker::look(const Attachment& attachment, const ucontext_t& interrupted) {
   counts.pages_guessed += arrivals.guessed;
 }
 
-// It starts afresh once its own page has come, since that makes more known. From then on it goes on while it
-// waits for a page anyway, or finds them sooner than the thread would by missing.
+// Unless it is doing well, it starts afresh once its own page has come, since that makes more known. From
+// then on it goes on while it waits for a page anyway, or finds them sooner than the thread would by missing.
 uint64_t Looker::run(const ucontext_t& interrupted, uint64_t began) {
   uint64_t came_at = 0;
   uint64_t found_at = 0;
   machine_.start_at(interrupted, thread_base());
+  const uint32_t finds_before = machine_.finds;
   for (;;) {
-    const int32_t finds = machine_.finds;
+    const uint32_t finds = machine_.finds;
     const bool goes_on = machine_.run(kJumpsBetweenChecks) && !pages_.has_hinted_enough();
     const uint64_t now = __rdtsc();
     if (machine_.finds != finds) found_at = now;
     if (now - began > kLongestTicks) return came_at != 0 ? came_at : now;
     if (came_at != 0) {
-      if (!goes_on || (now - found_at > ticks_for_miss() / 2 && pages_.arrivals().awaited == 0))
+      if (!goes_on || (now - found_at > ticks_for_miss() * 2 / 3 && pages_.arrivals().awaited == 0))
         return came_at;
     } else if (nudged_page_has_come()) {
       came_at = found_at = now;
+      if (goes_on && machine_.finds - finds_before > kFindsWorthKeeping) continue;
       pages_.let_go();
       machine_.start_at(interrupted, thread_base());
     } else if (!goes_on) {

@@ -90,7 +90,7 @@ struct Machine {
   Flags flags;
   int jumps_left = 0;
   bool has_guessed = false;
-  int32_t finds = 0;  // Its user raises this for each absent page.
+  uint32_t finds = 0;  // Its user raises this for each absent page.
   Op* next = nullptr;
   Memory memory;
   Code& code;

@@ -37,16 +37,14 @@ void ProgramsPages::begin_look(const Attachment& attachment, uintptr_t stack) {
   arena_ = &attachment.arena;
   channel_ = &attachment.host.evictor.channel();
   hint_count_ = 0;
-  constexpr size_t kRedZoneBytes = 128;
-  top_of_stack_ = page_start(stack - kRedZoneBytes);
-  copies_.begin_look();
+  copies_.begin_look(stack);
 }
 
 void ProgramsPages::let_go() { listed_.count.store(0, std::memory_order_release); }
 
 const std::byte* ProgramsPages::find(uintptr_t address) {
   const uint64_t page = arena_->page_of(address);
-  if (page >= kArenaPages || channel_->foreign.test(page)) return find_local(address);
+  if (page >= kArenaPages || channel_->foreign.test(page)) return copies_.find(address);
   if (!channel_->resident.test(page)) {
     if (!channel_->used.test(page)) return arena_->is_far_and_writable(page) ? kPageOfZeros.data() : nullptr;
     hint(page, /*for_write=*/false);
@@ -58,11 +56,6 @@ const std::byte* ProgramsPages::find(uintptr_t address) {
   const std::byte* const contents = find_resident(page);
   if (contents == nullptr) listed_.count.store(place, std::memory_order_release);
   return contents;
-}
-
-const std::byte* ProgramsPages::find_local(uintptr_t address) {
-  const bool is_top_of_stack = address - top_of_stack_ <= kPageBytes;
-  return copies_.find(address, is_top_of_stack ? LocalCopies::Age::fresh : LocalCopies::Age::any);
 }
 
 // Pages that were filled ahead of a heap are marked as writable, but may still be closed.

@@ -42,7 +42,6 @@ class ProgramsPages final : public Pages {
   };
 
   [[nodiscard]] bool is_staying(Page page) const;
-  const std::byte* find_local(uintptr_t address);
   const std::byte* find_resident(Page page);
   void hint(Page page, bool for_write);
 
@@ -51,7 +50,6 @@ class ProgramsPages final : public Pages {
   Machine& machine_;
   const Arena* arena_ = nullptr;
   channel::Channel* channel_ = nullptr;
-  uintptr_t top_of_stack_ = 0;
   size_t hint_count_ = 0;
   std::array<Hint, kMostHints> hints_{};
 };

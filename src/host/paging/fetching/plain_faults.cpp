@@ -19,7 +19,8 @@ void PlainFaults::serve(FaultList& faults, Errands& errands, Instant now) {
 // arrival, so it counts as no miss in the curves, and starts no read-ahead.
 void PlainFaults::serve_guess(const Fault& guess, Errands& errands, Instant now) {
   const std::optional<Fault> fault = make_sense_of(guess);
-  if (fault && context_.table.version(guess.page) != 0 && !context_.giving_way() &&
+  if (fault && context_.table.version(guess.page) != 0 &&
+      context_.table.state(guess.page) != PageState::loading && !context_.giving_way() &&
       context_.run.fetch_cap.paid_at() <= now)
     try_plain(*fault, errands, now);
 }

@@ -75,7 +75,6 @@ void PlainLoader::guess_at_write(const Fault& miss) {
 bool PlainLoader::join(const Fault& fault, Instant now) {
   if (!context_.table.flag_loading(fault.page, {.write = fault.write}).value_or(PageWord{}).awaited)
     return false;
-  if (fault.guessed) return true;
   context_.log.add(
       {.time = now, .page = fault.page, .kind = PageEvent::Kind::missed_again, .write = fault.write});
   return true;
