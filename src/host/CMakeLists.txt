@@ -93,7 +93,8 @@ farfence_unit_test(page_table_test SOURCES paging/page_table_test.cpp LIBRARIES 
 farfence_unit_test(partition_test SOURCES paging/partition_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(threads_test SOURCES paging/threads_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(fetching_test SOURCES paging/evicting/originals_test.cpp paging/evicting/slot_index_test.cpp
-  paging/evicting/write_habits_test.cpp paging/fetching/faults_test.cpp paging/fetching/early_reads_test.cpp paging/fetching/read_back_test.cpp LIBRARIES farfence_pager)
+  paging/evicting/write_habits_test.cpp paging/fetching/faults_test.cpp paging/fetching/early_reads_test.cpp paging/fetching/read_back_test.cpp paging/fetching/reads_test.cpp
+  LIBRARIES farfence_pager)
 
 add_library(farfence_host STATIC
   daemon/arena/core_watch.cpp

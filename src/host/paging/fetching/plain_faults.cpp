@@ -19,8 +19,7 @@ void PlainFaults::serve(FaultList& faults, Errands& errands, Instant now) {
 // arrival, so it counts as no miss in the curves, and starts no read-ahead.
 void PlainFaults::serve_guess(const Fault& guess, Errands& errands, Instant now) {
   const std::optional<Fault> fault = make_sense_of(guess);
-  if (fault && context_.table.version(guess.page) != 0 &&
-      context_.table.state(guess.page) != PageState::loading && !context_.giving_way() &&
+  if (fault && context_.table.version(guess.page) != 0 && !context_.giving_way() &&
       context_.run.fetch_cap.paid_at() <= now)
     try_plain(*fault, errands, now);
 }
@@ -47,13 +46,14 @@ bool PlainFaults::try_plain(const Fault& fault, Errands& errands, Instant now) {
                         errands, now);
 }
 
-// One message's worth, which leaves the rest to other workers.
+// A whole batch, so that each donor gets as few messages as can hold its pages.
 void PlainFaults::take_hints(FaultList& faults) {
+  constexpr uint32_t kMostAtOnce = 64;
   channel::Hints& hints = context_.channel.hints;
   uint32_t read = hints_read_;
   const uint32_t claimed = hints.claimed.load(std::memory_order_acquire);
   const uint32_t first = claimed - std::min(claimed - read, channel::kHintSlots);
-  const uint32_t end = first + std::min<uint32_t>(claimed - first, wire::kMaxPagesPerMessage);
+  const uint32_t end = first + std::min(claimed - first, kMostAtOnce);
   if (first == end || !hints_read_.compare_exchange_strong(read, end)) return;
   // A writer fills its slot just after claiming it, unless it is preempted; then the hint is lost.
   int patience = 64;

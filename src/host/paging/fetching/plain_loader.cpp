@@ -34,7 +34,7 @@ bool PlainLoader::demand(const Fault& fault, const Terms& terms, Errands& errand
     event.kind = PageEvent::Kind::touched;
     if (!terms.clean_zeros) expect_write(page);
     claim_page(page, 0, zeros(), errands.zeros);
-  } else if (const CopyRef copy = context_.routes.first_to_read(extent_of(page));
+  } else if (const CopyRef copy = choose_copy(fault, errands.reads);
              copy.id != 0 && context_.address_of(copy.donor) != Address{}) {
     const bool service = context_.run.latency_class;
     // A service need not declare itself. But a scan's own few misses must not slow the link for it.
@@ -42,10 +42,11 @@ bool PlainLoader::demand(const Fault& fault, const Terms& terms, Errands& errand
     event.donor = copy.donor;
     event.due = service ? now : context_.link.book_batch_miss(copy.donor, now);
     if (event.due <= now && context_.run.fetch_cap.try_book(now)) {
+      const Instant its_turn = now + errands.reads.time_to_map();
       errands.reads.add(copy, page);
       event.asked = true;
       event.due = now + hedge_after({}, context_.fleet.round_trip(copy.donor));
-      const Instant early = service ? now + context_.fleet.second_read_after(copy.donor) : kNever;
+      const Instant early = service ? its_turn + context_.fleet.second_read_after(copy.donor) : kNever;
       if (early < event.due) errands.early.push_back({{page, event.donor}, early});
     }
   }
@@ -65,6 +66,12 @@ void PlainLoader::ask_early(EarlyReads::Read read, Errands& errands, Instant now
     errands.reads.add(*copy, read.page);
 }
 
+CopyRef PlainLoader::choose_copy(const Fault& miss, const Reads& reads) const {
+  const Extent extent = extent_of(miss.page);
+  return miss.hinted ? reads.spread_over(context_.routes.best_to_read(extent))
+                     : context_.routes.first_to_read(extent);
+}
+
 // While dirty pages cannot leave, none is made dirty on a guess.
 void PlainLoader::guess_at_write(const Fault& miss) {
   const uint64_t site = miss.instruction != 0 ? miss.instruction : miss.thread;
@@ -75,6 +82,7 @@ void PlainLoader::guess_at_write(const Fault& miss) {
 bool PlainLoader::join(const Fault& fault, Instant now) {
   if (!context_.table.flag_loading(fault.page, {.write = fault.write}).value_or(PageWord{}).awaited)
     return false;
+  if (fault.guessed) return true;
   context_.log.add(
       {.time = now, .page = fault.page, .kind = PageEvent::Kind::missed_again, .write = fault.write});
   return true;

@@ -48,6 +48,7 @@ class PlainLoader {
                   const Seal& seal = {});
 
  private:
+  [[nodiscard]] CopyRef choose_copy(const Fault& miss, const Reads& reads) const;
   void guess_at_write(const Fault& miss);
 
   PlainContext& context_;

@@ -13,7 +13,8 @@ class Reads {
   // Of two copies that are as good, the one that keeps the messages few and alike in length. Their replies
   // then come, and are mapped, side by side.
   [[nodiscard]] CopyRef spread_over(const std::array<CopyRef, 2>& copies) const;
-  [[nodiscard]] size_t pages() const { return reads_.size(); }
+  // At most, for the pages so far. A further one may come that much later than a lone page would.
+  [[nodiscard]] Duration time_to_map() const { return 6us * std::ssize(reads_); }
   // An `unmarked` read travels as a batch run's does, whatever the run's class.
   void add(CopyRef copy, Page page, bool unmarked = false);
   // Leaves the messages in the lane, for the caller to flush.
