@@ -57,6 +57,7 @@ void add_link_options(CLI::App& app, ClusterOptions& cluster) {
                          format_rate, 1'000'000, 10'000'000'000'000)
       ->type_name("RATE");
   app.add_flag("--two-classes", cluster.two_classes, "The link lets marked packets pass the others");
+  app.add_flag("--keep-cores-awake", cluster.keeps_cores_awake, "Give the hosts that setting");
   app.add_option("--mtu", cluster.mtu,
                  "Also send real frames of this size, in a network namespace; needs root")
       ->check(CLI::Range(1280, 65535));

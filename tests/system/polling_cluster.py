@@ -1,4 +1,4 @@
-"""For tests of threads that spin. None does unless the host daemon sees a core to spare."""
+"""For tests of threads that spin. A job's do so only if the host daemon sees a core to spare."""
 
 import os
 import threading

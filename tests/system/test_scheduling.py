@@ -10,7 +10,7 @@ import pytest
 
 from cgroups import CpuCgroup, made_or_skipped
 from holder import Holder
-from local_cluster import FARFENCE, farfence, read_unless_gone, wait_until
+from local_cluster import FARFENCE, farfence, of_each_thread, read_unless_gone, wait_until
 from polling_cluster import PollingCluster
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0 or os.nice(0) != 0, reason="needs root, at nice 0")
@@ -59,6 +59,41 @@ def test_a_daemon_under_a_small_quota_does_not_poll(tmp_path_factory):
                 assert "polling-cores" not in Path(f"/proc/{pid}/cmdline").read_text()
         finally:
             farfence("down", "--dir", directory, check=False)
+
+
+def test_cores_are_kept_awake_only_while_a_service_misses(make_cluster):
+    cpus = sorted(os.sched_getaffinity(0))
+    if len(cpus) < 4:
+        pytest.skip("needs 4 cores")
+    os.sched_setaffinity(0, cpus[:4])
+    try:
+        cluster = make_cluster(host_option="keep-cores-awake=true")
+    finally:
+        os.sched_setaffinity(0, cpus)
+
+    def states():
+        stats = of_each_thread(cluster.pid("host0"), "stat").items()
+        return {int(thread.name): stat.split()[2] for thread, stat in stats if "(awake)" in stat}
+
+    wait_until(lambda: list(states().values()) == ["S"] * 4)
+    assert sorted(cpu for thread in states() for cpu in os.sched_getaffinity(thread)) == cpus[:4]
+    assert {os.sched_getscheduler(thread) for thread in states()} == {os.SCHED_IDLE}
+    service = cluster.spawn([*cluster.prefix(reserve="4M", limit="4M"), FARFENCE, "bench", "workload", "random",
+                             "--size=32M", "--duration=1h"])
+    wait_until(lambda: set(states().values()) == {"R"})
+    service.kill()
+    wait_until(lambda: set(states().values()) == {"S"})
+
+
+def test_cores_are_not_kept_awake_under_a_quota(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("c")
+    with made_or_skipped(CpuCgroup, 2) as cgroup:
+        try:
+            result = farfence("up", "--dir", directory, "--cache=16M", "--donor-size=256M",
+                              "--host-option=keep-cores-awake=true", check=False, preexec_fn=cgroup.enter)
+        finally:
+            farfence("down", "--dir", directory, check=False)
+    assert result.returncode != 0 and "CPU quota" in result.stderr
 
 
 def start_spinning_program(cluster, before_start):

@@ -81,6 +81,7 @@ void Cluster::start() const {
   if (options_.unbacked) up.emplace_back("--unbacked");
   if (!options_.fence) up.emplace_back("--no-fence");
   if (!options_.damping) up.emplace_back("--no-damping");
+  if (options_.keeps_cores_awake) up.emplace_back("--host-option=keep-cores-awake=true");
   if (!options_.donors_poll) up.emplace_back("--donor-option=polling-cores=0");
   output_of(up);
 }

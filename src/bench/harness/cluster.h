@@ -27,6 +27,7 @@ struct ClusterOptions {
   bool two_classes = false;
   bool fence = true;
   bool damping = true;
+  bool keeps_cores_awake = false;
   bool donors_poll = true;
   bool unbacked = false;  // Donors take memory only as it is written.
   unsigned mtu = 0;       // Of real frames. Zero: plain loopback.

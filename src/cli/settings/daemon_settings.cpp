@@ -170,6 +170,8 @@ Options host_options() {
              {"user-reserve-limit", Type::size, "The most cache that one user, root aside, may reserve"},
              {"user-commit-limit", Type::size, "The most far memory for one user, root aside"},
              {"polling-cores", Type::count, "Cores that may spin for replies (default: half of them)"},
+             {"keep-cores-awake", Type::flag,
+              "While services miss, let no idle core halt. For virtual machines"},
              {"scatter-up-to", Type::count,
               "With no more donors than this, spread each process over all of them (default: 8)"},
              {"group-size", Type::size, "How much of a process shares the same donors, in a larger fleet",
@@ -238,6 +240,9 @@ Result<host::HostOptions> host_from(const Settings& settings) {
   FARFENCE_TRY(group_bytes);
   host->group_bytes = *group_bytes;
   host->polling_cores = settings.get_or<uint64_t>("polling-cores", cores_to_spin_on());
+  host->keeps_cores_awake = settings.flag("keep-cores-awake");
+  if (host->keeps_cores_awake && !cpu_quota().cgroup.empty())
+    return settings.blame("keep-cores-awake", "it would spend the daemon's CPU quota");
   return host;
 }
 

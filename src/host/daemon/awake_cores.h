@@ -15,8 +15,8 @@ namespace farfence::host {
 // Keeps idle cores from halting, with a thread on each that gives way to any other.
 //
 // A guest's scheduler takes a halted core for one that the hypervisor has taken away, so it wakes threads on
-// busy cores instead. On a full host this takes a fifth off the services' query p99, and a third off their
-// access p99. It is off by default because it burns every idle core while services miss. Turn it on in a
+// busy cores instead. On a full host this takes about a quarter off the services' query p99.
+// It is off by default because it burns every idle core while services miss. Turn it on in a
 // virtual machine whose cores are paid for anyway. See journal/lost-cores.md.
 class AwakeCores {
  public:

@@ -161,7 +161,8 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
             options.cache.standing, state.host().losses);
   runs.keep_room_on_donors(fleet.reservations);
   const auto threads = PoolThreads::start(caller, state.incarnation(),
-                                          {.all = usable_cores(), .polling = options.polling_cores});
+                                          {.all = usable_cores(), .polling = options.polling_cores},
+                                          options.keeps_cores_awake);
   FARFENCE_TRY(threads);
   Pool& batch_upkeep = (*threads)->pools()[Job::batch_upkeep];
   caller.gauge().marks().report_to([&](bool work) {

@@ -36,7 +36,8 @@ struct HostOptions {
   uint64_t user_reserve_limit_bytes = UINT64_MAX;  // For each user but root, over all their runs.
   uint64_t user_commit_limit_bytes = UINT64_MAX;   // Likewise.
   unsigned polling_cores = 0;
-  size_t scatters_up_to = 0;  // See FleetOptions.
+  bool keeps_cores_awake = false;  // See AwakeCores.
+  size_t scatters_up_to = 0;       // See FleetOptions.
   uint64_t group_bytes = uint64_t{16} << 30;
   std::shared_ptr<StandingMark> mark;  // By `prepare_to_succeed`. Keep it only if the daemon outlives that.
 };

@@ -18,7 +18,7 @@ namespace farfence::host {
 class PoolThreads {
  public:
   static Result<std::unique_ptr<PoolThreads>> start(net::Caller& caller, uint64_t incarnation,
-                                                    Pools::Cores cores, bool keeps_cores_awake = false);
+                                                    Pools::Cores cores, bool keeps_cores_awake);
   ~PoolThreads();
 
   [[nodiscard]] Pools& pools() { return pools_; }
