@@ -40,6 +40,8 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [services-tail](services-tail.md) | Evictors offer their cores, services preempt batch work, and what is left of the tail |
 | [miss-timeline](miss-timeline.md) | Where a miss's time goes on a full host |
 | [where-a-miss-waits](where-a-miss-waits.md) | Computing, sending and waiting, in the typical miss and in the slowest misses and queries |
+| [lost-cores](lost-cores.md) | A stand-in for a donor's readers, a poller that never rests, and keeping cores awake |
+| [hint-batches](hint-batches.md) | A batch of hints is spread over both copies and several pollers |
 | [writes](writes.md) | A page that is likely to be written is mapped dirty at once |
 | [store-stalls](store-stalls.md) | What holds graph stores back |
 | [client-spinning](client-spinning.md) | A process spins for the daemon only while its CPU is idle |
