@@ -24,14 +24,6 @@ bool Pool::step(Worker& worker) {
   const Instant now = system_.now();
   report_for_work(worker, now);
 
-  // Of several pollers, the first only sends, and the others take its replies.
-  if (Worker& sender = *roster_.workers()[0];
-      worker.polling_ && sender.polling_ && roster_.polling() > 1 && !roster_.any_held_up()) {
-    supervise(now);
-    if (&worker == &sender) return take_turn(worker, look_for_work(worker, now), now);
-    return take_reply(worker, sender, now) || (worker.unanswered_ != 0 && take_reply(worker, worker, now));
-  }
-
   // 1. Replies come first, since each may end a miss. Off duty, a worker takes only its own.
   if (take_reply(worker, worker, now)) return true;
   if (!worker.on_duty_) return false;
