@@ -32,6 +32,20 @@ def test_the_host_daemon_is_killed_at_random_moments(rig):
     rig.verify()
 
 
+def test_allocators_habits_outlast_both_daemons(rig):
+    rig.recorder("pressed", plain=True, roles="mmxs", copies=3, **SMALL).do("work")
+    rig.recorder("resident", plain=True, roles="mmx", size=MiB, limit=32 * MiB, run_class="latency",
+                 commit="touch").do("work")
+    dice = random.Random(1)
+    for donor in rig.donors[:2]:
+        rig.restart_at_random("host0", dice, times=8, longest_gap=0.1)
+        rig.await_health()
+        rig.restart(donor, empty=True)
+        rig.await_progress()
+        rig.await_health()
+    rig.verify()
+
+
 def test_donors_are_destroyed_in_turn(rig):
     start_purging(rig)
     for donor in rig.donors:
