@@ -137,7 +137,7 @@ struct PlainContext : GatedState {
   std::atomic<uint64_t> misses = channel.statistics.misses.load();
   std::atomic<uint64_t> faults = channel.statistics.faults.load();
   std::atomic<uint64_t> write_protect_faults = 0;
-  alignas(64) WriteHabits habits{channel.pause.allowed};
+  alignas(64) WriteHabits habits;
   ZeroReaders zero_readers;
   Stalls stalls{channel.own_waits};
 };

@@ -10,19 +10,14 @@
 namespace farfence::host {
 
 // Guesses which pages a process will write after it has missed them with a read. Mapping those writable
-// spares each a second fault. They are then dirty, so a wrong guess costs a move and can lose nothing.
+// spares each a second fault. They are then dirty, so a wrong guess costs a write-back and can lose nothing.
 //
 // Some pages are told by who missed them: see WriteSites. Of the others, one that is mapped protected is a
 // trial, which ends when it leaves, written or not. Pages are of one kind if their own last trials ended
 // alike, and those of their neighbours did too. A kind is guessed at while most of its trials end in a write,
 // but a few of its pages are always tried. See journal/writes.md.
-//
-// A quarter is enough in a crowd. Its pages move in pauses, while each second fault would interrupt all its
-// running threads. See journal/first-writes.md.
 class WriteHabits {
  public:
-  explicit WriteHabits(const std::atomic<bool>& is_crowd) : is_crowd_(is_crowd) {}
-
   // These three need no lock.
   void anticipate(Page page) const {
     __builtin_prefetch(&note_on(page), 1);
@@ -34,8 +29,8 @@ class WriteHabits {
     if (verdict != WriteSites::Verdict::no_sign) return verdict == WriteSites::Verdict::writes;
     Note note = note_on(page).load(kRelaxed);
     note.kind = (note.last_trial * kLeanings) + leaning_of(page).load(kRelaxed);
-    const float enough = is_crowd_.load(kRelaxed) ? kWorthGuessingInCrowd : kWorthGuessing;
-    const bool guess = written_share_[note.kind].load(kRelaxed) > enough && ++guesses_ % kOneTrialIn != 0;
+    const bool guess =
+        written_share_[note.kind].load(kRelaxed) > kWorthGuessing && ++guesses_ % kOneTrialIn != 0;
     note.on_trial = !guess;
     note_on(page).store(note, kRelaxed);
     return guess;
@@ -64,7 +59,6 @@ class WriteHabits {
   static constexpr int kLeanings = 4;
   static constexpr uint32_t kNeighbours = 64;
   static constexpr float kWorthGuessing = 0.5;
-  static constexpr float kWorthGuessingInCrowd = 0.25;
   static constexpr float kTrialsRemembered = 64;
   static constexpr float kNegligible = 1e-4;  // Not worth a cache miss in every worker.
   static constexpr uint32_t kOneTrialIn = 16;
@@ -81,7 +75,6 @@ class WriteHabits {
     return leanings_.as<std::atomic<uint8_t>>()[page / kNeighbours];
   }
 
-  const std::atomic<bool>& is_crowd_;
   Mapping notes_ = Mapping::zeroed(kArenaPages * sizeof(Note));
   Mapping leanings_ = Mapping::zeroed(kArenaPages / kNeighbours);
   WriteSites sites_;

@@ -34,8 +34,7 @@ class WriteHabitsTest : public testing::Test {
     return {guesses[1] / std::max(lives[1], 1.0), guesses[0] / std::max(lives[0], 1.0)};
   }
 
-  std::atomic<bool> is_crowd_ = false;
-  WriteHabits habits_{is_crowd_};
+  WriteHabits habits_;
   Dice dice_{1};
 };
 
@@ -46,16 +45,6 @@ TEST_F(WriteHabitsTest, LearnsNothingFromFillingMemory) {
 
 TEST_F(WriteHabitsTest, MakesNoGuessesForAServiceThatSeldomWrites) {
   EXPECT_EQ(live([&](Page) { return dice_.chance(0.1); }).of_unwritten, 0);
-}
-
-TEST_F(WriteHabitsTest, GuessesForACrowdThatWritesAThirdOfItsPages) {
-  const auto a_third = [&](Page) { return dice_.chance(1.0 / 3); };
-  EXPECT_LT(live(a_third).of_written, 0.1);
-  is_crowd_ = true;
-  EXPECT_GT(live(a_third).of_written, 0.85);
-  const auto a_twentieth = [&](Page) { return dice_.chance(0.05); };
-  live(a_twentieth);
-  EXPECT_LT(live(a_twentieth).of_unwritten, 0.05);
 }
 
 TEST_F(WriteHabitsTest, TellsAWrittenRegionFromOneThatIsOnlyRead) {
