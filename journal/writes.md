@@ -50,7 +50,7 @@ protected and call it clean. Hence the state `unprotecting`.
 **Sending nothing for an unchanged page** halves memcached's write-backs, since it restores an item's reference count. No gain
 in speed could be seen: the page must still be moved, and the move's TLB flush is the cost. It also rests on a fine argument
 about which copies hold a dirty page's old version. It passed 1,800 seeds of the simulator, and was not put through the fault
-tests. Try it again where the link or the donors are the limit.
+tests. It was [built again later](unchanged-pages.md), for the sake of the donors' links.
 
 **Evicting aligned runs of 16 dirty pages** showed no clear gain. A cache that holds an eighth of random pages has no such runs,
 so that column differs from the row above it by noise alone. The JVM below had a p99 of 99 to 2,425 ms with it, and 222 to
