@@ -149,10 +149,12 @@ void PageRemover::carry_out(channel::Channel& channel, Orders orders, uint32_t e
     offer_core(channel, evictor);
   }
   if (end != first) leaving_.return_wanted(channel);
+  // A read of one empty place in a block can fill them all.
+  const size_t used_end = is_block(first) ? first + channel::kBlockPages : end;
   if (channel.removals.reported) {
-    drop_by_moving(channel.removals, drops, first, end);
+    drop_by_moving(channel.removals, drops, first, used_end);
   } else {
-    drop(drops, staged_at(first), bytes_of(end - first));
+    drop(drops, staged_at(first), bytes_of(used_end - first));
   }
   for (size_t i = first; i < end; ++i) leaving_.let_go(channel, staged_[i].ordered->slot);
   Departure::settle(evictor);
@@ -165,10 +167,10 @@ void PageRemover::offer_core(const channel::Channel& channel, uint32_t evictor) 
 
 size_t PageRemover::first_place_for(const channel::Channel& channel, Orders orders, uint32_t evictor) {
   const size_t block = block_of(evictor);
-  const bool is_block = channel.wanted.may_test_blocks && orders.size() == 1 &&
-                        pages_if_only(Action::move, *orders[0]) == channel::kBlockPages &&
-                        block_tests_[evictor].is_worth_trying(staged_at(block));
-  return is_block ? block : evictor * kPlacesEach;
+  const bool fits = channel.wanted.may_test_blocks && orders.size() == 1 &&
+                    pages_if_only(Action::move, *orders[0]) == channel::kBlockPages &&
+                    block_tests_[evictor].is_worth_trying(staged_at(block));
+  return fits ? block : evictor * kPlacesEach;
 }
 
 // Makes the moves, to the places from `first` on, and lists the drops. Returns the end of those places.
@@ -237,13 +239,12 @@ void PageRemover::settle(channel::Channel& channel, size_t first, size_t end) {
     leaving_.return_wanted(channel);  // The kernel may have put a return off.
     return any_held(from, to);
   };
-  const bool is_block = first % kPlacesEach != 0;
-  if (is_block && end - first == channel::kBlockPages &&
+  if (is_block(first) && end - first == channel::kBlockPages &&
       std::ranges::all_of(std::views::iota(first, end), [&](size_t i) { return is_staged(i); }) &&
       block_tests_[first / kPlacesEach].shows_none_held(staged_at(first)))
     return;
   // The first test is of the whole part, which thereby stays one mapping. A brief hold is worth no search.
-  if (any_held(first, end, is_block ? kBlockBytes : kPartBytes) && test(first, end))
+  if (any_held(first, end, is_block(first) ? kBlockBytes : kPartBytes) && test(first, end))
     for_each_held(first, end, test, [&](size_t index) { return_held(index); });
 }
 
