@@ -23,7 +23,7 @@ struct Wanted {
   }
 
   alignas(64) std::atomic<uint32_t> bell;  // Raised by the daemon, after a wish. A futex.
-  std::atomic<bool> has_returner;          // By the process.
+  std::atomic<int> returner;               // By the process: that thread's id, while it lives.
   // By the daemon: the run is of the batch class, so a test for holders may hold its other faults up.
   std::atomic<bool> may_test_blocks;
   // A bit for each slot of the outbox. By the daemon: the page that is moving to it is wanted back.

@@ -191,7 +191,7 @@ void Assistants::run(Assistants* self, uint32_t evictor) {
 // It has little else to do, so the kernel lets it run soon after it is woken.
 void Assistants::hear_wishes() {
   channel::Channel& channel = *channel_;
-  channel.wanted.has_returner = true;
+  channel.wanted.returner = static_cast<int>(sys(SYS_gettid));
   for (uint32_t bell = channel.wanted.bell; !dismissed_; bell = channel.wanted.bell) {
     remover_.return_wanted(channel);
     if (const std::optional<uint32_t> order = claim_order(has_only_drops)) {
@@ -201,7 +201,7 @@ void Assistants::hear_wishes() {
       break;
     }
   }
-  channel.wanted.has_returner = false;
+  channel.wanted.returner = 0;
 }
 
 // It never spins, since a running thread is interrupted for each of the others' flushes.

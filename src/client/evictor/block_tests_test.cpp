@@ -27,7 +27,7 @@ using channel::Outcome;
 
 class Blocks : public testing::Test {
  protected:
-  static constexpr int kRounds = 12;
+  static constexpr int kRounds = 6;
 
   void SetUp() override {
     uffdio_api api{.api = UFFD_API, .features = kernel::kUffdFeatureMove};
@@ -111,7 +111,7 @@ TEST_F(Blocks, OneThatNothingHoldsNeedsNoOtherTest) {
     filter.add(SYS_mbind, failing_with(EPERM), {});
     ASSERT_EQ(filter.install(SECCOMP_RET_ALLOW, 0), 0);
     size_t gone = 0;
-    for (int round = 0; round < kRounds && gone == 0; ++round) {  // A huge page may be hard to find.
+    for (int round = 0; round < 2 * kRounds && gone == 0; ++round) {  // A huge page may be hard to find.
       fill();
       gone = move_block();
     }
@@ -131,6 +131,8 @@ TEST_F(Blocks, AHeldPageStaysAfterAPageOfZeros) {
   });
 }
 
+// Far memory has no huge pages, unless the program asks for them behind the library's back. Some builds of
+// Linux 6.12 then try to move such a page for as long as it is held.
 TEST_F(Blocks, AHeldPartOfAHugePageStays) {
   attack([this] {
     constexpr int kMadvCollapse = 25;

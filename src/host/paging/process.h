@@ -99,6 +99,7 @@ class Surroundings {
   virtual void wake_for_faults() = 0;  // To call serve.
   virtual void wake_for_upkeep() = 0;  // To call maintain.
   virtual void ring_evictor() = 0;
+  virtual void ring_returner() {}  // See channel/wanted.h.
   virtual void wake_caller() = 0;  // The mailbox has an answer.
   virtual void stop_process(std::string_view reason) = 0;
 

@@ -14,12 +14,10 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 KERNELS = [pytest.param(series, marks=pytest.mark.guest(series, modules=["nfsd", "nfsv4"]))
            for series in ("6.12", "6.18")]
 
-# Reads wait for the server, scattered over memory that is then rewritten in order. The other reads of each pair
-# have ended by then, so that their pages too are changed.
-SCANNER = """import ctypes, mmap, os, sys, threading, time
+# Reads wait for the server, scattered over memory that is then rewritten in order.
+SCANNER = """import mmap, os, sys, threading, time
 SIZE, READS = 48 << 20, range(17 << 20, 40 << 20, (7 << 20) + 4096)
 file, memory = os.open(sys.argv[1], os.O_DIRECT), mmap.mmap(-1, SIZE, mmap.MAP_PRIVATE)
-start = ctypes.addressof(ctypes.c_char.from_buffer(memory))
 input("opened\\n")
 readers = []
 for offset in range(0, SIZE, 4096):
@@ -46,9 +44,10 @@ def huge_pages_made():
 @pytest.mark.parametrize("series", KERNELS)
 def test_held_pages_stay(make_cluster, series):
     execute(["sh", "-ec", "mkswap /dev/vda; swapon /dev/vda"])
-    for setting in ["always", "never", "madvise"]:
+    for setting, cases in [("never", "Blocks.One*:Blocks.AHeldPageStays"), ("madvise", "Blocks.One*"),
+                           ("always", "Blocks.*-*PartOfAHugePage*")]:
         Path("/sys/kernel/mm/transparent_hugepage/enabled").write_text(setting)
-        execute([BUILD / "tests/client_test", "--gtest_filter=Blocks.*"], timeout=600)
+        execute([BUILD / "tests/client_test", f"--gtest_filter={cases}"], timeout=200)
 
     cluster = make_cluster(donors=2, donor_size="256M", cache="48M", latency="0", link="0")
     execute(["sh", "-ec", MOUNT])

@@ -120,6 +120,7 @@ class ServedProcess final : private Surroundings, private FaultSource {
   void wake_for_faults() override { pooled_.wake_for_faults(); }
   void wake_for_upkeep() override { pooled_.wake_for_upkeep(); }
   void ring_evictor() override;
+  void ring_returner() override;
   void wake_caller() override;
   void stop_process(std::string_view reason) override;
   Result<ChildRecord> expect_child() override;
@@ -137,7 +138,8 @@ class ServedProcess final : private Surroundings, private FaultSource {
   std::shared_ptr<int> ending_;  // Destroyed last.
   Origin origin_;
   std::atomic<int> pid_ = 0;
-  Fd pidfd_;  // Set before pid_.
+  std::atomic<int> returner_ = 0;  // The last one that was rung, by its id in the process.
+  Fd pidfd_;                       // Set before pid_.
   std::atomic<bool> ended_;
   std::atomic<uint64_t> expected_child_ = 0;
   std::mutex early_child_mutex_;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "host/daemon/bell.h"
-
 namespace farfence::host {
 namespace {
 
@@ -136,8 +134,7 @@ Eviction::Wish Eviction::want_back(Page page, Instant now) {
     if (victim->dirty && (victim->flushed || !admits_recall(now))) return Wish::waits;
     if (!std::exchange(victim->wanted, true)) {
       if (victim->dirty) context_.channel.wanted.add(victim->slot);
-      ++context_.channel.wanted.bell;
-      wake_futex(context_.channel.wanted.bell);
+      context_.surroundings.ring_returner();
     }
     return victim->dirty ? Wish::made : Wish::waits;
   }
@@ -189,7 +186,7 @@ bool Eviction::awaits_process() const {
 // a test for holders, so more queue then. Clean and dirty victims are ordered apart, so two must be free.
 bool Eviction::may_order() const {
   const uint64_t evictors = uint64_t{1} + context_.channel.assistants.load(std::memory_order_relaxed);
-  return busy_ < (context_.channel.wanted.has_returner
+  return busy_ < (context_.channel.wanted.returner != 0
                       ? channel::kOrders - 1
                       : std::min<uint64_t>(evictors + 2, channel::kOrders - 1));
 }
