@@ -255,7 +255,7 @@ int64_t Eviction::frames_until_due(Instant now) const {
   if (outbox_.expected(now) > outbox_.capacity() * 3 / 4) return kLargestBatch;
   // Each order costs several wake-ups. But a service with a small quota needs what is left of its slack.
   const uint64_t smallest = context_.run.latency_class ? 0 : eviction_slack(0) / 2;
-  const uint64_t parts = now < pressed_until_ && !pausing() ? 8 : 4;
+  const uint64_t parts = uint64_t{pausing() ? 2U : 4U} * (now < pressed_until_ ? 2 : 1);
   const uint64_t largest = pausing() ? kStepsForPause : kLargestBatch;
   const uint64_t batch =
       moves_blocks()
