@@ -62,14 +62,17 @@ void ExtentMap::restore(Extent extent) {
     if (stored.written && ((stored.suspect_copies >> slot & 1) != 0 || view()[copy.donor].forged))
       suspect_forgery(extent, copy.id);
   }
-  confirm_if_unwritten(extent);
-  note_change(extent);
+  const auto stays = [&](const Copy& copy) {
+    return view()[copy.donor()].sound() && view()[copy.donor()].keeps_copies();
+  };
+  if (!confirm_if_unwritten(extent) || !settled(extent) || !std::ranges::all_of(copies(extent), stays))
+    return note_change(extent);
+  tally_.review(extent);  // Repair would find nothing to do.
+  publish_best(extent);
 }
 
-// Only this tells the fleet and the groups, so that a fault does not wait for their lock.
 void ExtentMap::restore_before(Extent end) {
   if (is_restored()) return;
-  std::vector<CopyRef> restored;
   while (!is_restored()) {
     const Extent extent = restored_before_;
     if (!record_.groups_used[extent / kGroupExtents]) {
@@ -78,15 +81,24 @@ void ExtentMap::restore_before(Extent end) {
     }
     if (extent >= end) break;
     restore(extent);
-    for (const CopyRef copy : record_.extents[extent].copies) {
-      if (copy.id != 0) restored.push_back(copy);
-    }
     ++restored_before_;
   }
-  fleet_.copies.restore(restored);
+  constexpr Extent kWorthTheFleetsLock = 512;
+  if (is_restored() || restored_before_ - registered_before_ >= kWorthTheFleetsLock) register_restored();
   if (!is_restored()) return;
   sets_->groups.restore(sets_->open);
   set_committing({});
+}
+
+void ExtentMap::register_restored() {
+  std::vector<CopyRef> restored;
+  for (auto extent = sets_->open.lower_bound(std::exchange(registered_before_, restored_before_));
+       extent != sets_->open.end() && *extent < restored_before_; ++extent) {
+    for (const CopyRef copy : record_.extents[*extent].copies) {
+      if (copy.id != 0) restored.push_back(copy);
+    }
+  }
+  fleet_.copies.restore(restored);
 }
 
 ExtentMap::~ExtentMap() = default;

@@ -138,6 +138,7 @@ class ExtentMap {
 
   [[nodiscard]] State* states() const { return states_.as<State>(); }
   void prepare(Extent extent);
+  void register_restored();
   bool take_view();
   void catch_up(Extent extent, const FleetView& before);
   [[nodiscard]] Copy judged(Extent extent, Copy copy) const;
@@ -163,6 +164,7 @@ class ExtentMap {
   const std::unique_ptr<Sets> sets_;
   ExtentTally tally_{*this, fleet_};
   Extent restored_before_ = 0;
+  Extent registered_before_ = 0;  // With the fleet.
   uint64_t revision_ = 0;
   uint64_t last_setback_ = 0;
 };

@@ -173,6 +173,7 @@ void ProcessTable::rebuild(std::span<const Survivor> survivors) {
   for (const Survivor& survivor : survivors) {
     if (!survivor.process) continue;
     tasks.emplace_back([process = survivor.process, is_served = survivor.is_served] {
+      set_precedence(Precedence::serves_waiters);  // Calls wait for it, and faults for its lock.
       if (is_served.get()) process->rebuild();
     });
   }

@@ -6,7 +6,7 @@ namespace farfence::host {
 namespace {
 
 // In one step. Faults may wait meanwhile.
-constexpr Extent kMostExtents = 64;
+constexpr Extent kMostExtents = 256;
 constexpr uint64_t kEnoughPages = 2 * kExtentPages;
 
 // Of a page that is mapped. A far one was put there by an earlier daemon, or by the process under a hold.
