@@ -30,13 +30,25 @@ class HangWatch {
       runners_.clear();
     }
     if (now - heard_at_ >= kOld && is_starved(runners(), gap)) excused_ += gap;
-    return now - heard_at_ - std::min(excused_, kLongestExcuse) >= kPatience;
+    return now - heard_at_ - std::min(excused_, kLongestExcuse) >= patience_at(now);
+  }
+  // Perhaps the step was only slow, and the successor must take it too. So that one gets twice as long.
+  void on_kill() {
+    doublings_ = doublings_at(looked_at_) + 1;
+    killed_at_ = looked_at_;
   }
 
  private:
   static constexpr Duration kOld = 300ms;
   static constexpr Duration kLongestExcuse = 30s;
 
+  [[nodiscard]] int64_t doublings_at(Instant now) const {
+    constexpr Duration kDoublingLasts = 10min;
+    return std::max<int64_t>(doublings_ - ((now - killed_at_) / kDoublingLasts), 0);
+  }
+  [[nodiscard]] Duration patience_at(Instant now) const {
+    return kPatience * (int64_t{1} << doublings_at(now));
+  }
   bool is_starved(Runners runners, Duration gap);
 
   RunningClock clock_{2 * kLookEvery};
@@ -45,6 +57,8 @@ class HangWatch {
   Instant looked_at_;
   Duration excused_{};
   Runners runners_;
+  int64_t doublings_ = 0;
+  Instant killed_at_;
 };
 
 }  // namespace farfence::cli

@@ -32,6 +32,21 @@ TEST(HangWatch, TheSupervisorsOwnPausesDoNotCount) {
   EXPECT_GT(time_to_verdict([](Duration) { return Runners(); }, 1min), 5min);
 }
 
+TEST(HangWatch, EachKillDoublesThePatienceForAWhile) {
+  HangWatch watch;
+  Instant now(1h);
+  const auto hang = [&] {
+    const Instant word = now += HangWatch::kLookEvery;
+    while (!watch.hangs(word, now, [] { return Runners(); })) now += HangWatch::kLookEvery;
+    watch.on_kill();
+    return now - word;
+  };
+  for (const int times : {1, 2, 4}) EXPECT_EQ(hang(), times * HangWatch::kPatience);
+  for (const Instant end = now + 31min; now < end; now += HangWatch::kLookEvery)
+    ASSERT_FALSE(watch.hangs(now, now, [] { return Runners(); }));
+  EXPECT_EQ(hang(), HangWatch::kPatience);
+}
+
 TEST(HangWatch, EachWordBeginsTheWaitAgain) {
   HangWatch watch;
   for (Duration time{}; time < 1min; time += HangWatch::kLookEvery) {

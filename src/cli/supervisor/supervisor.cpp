@@ -131,6 +131,7 @@ class Supervisor {
       return;
     spdlog::error("daemon {} hangs, so it is killed", daemon_);
     kill(daemon_, SIGKILL);
+    hang_watch_.on_kill();
   }
 
   void tend_successor(Instant now) {

@@ -199,13 +199,11 @@ def test_an_old_state_that_is_written_under_a_running_daemon_is_not_served(rig):
     rig.pause("host0")
     for file in filter(Path.is_file, copy.iterdir()):
         execute(["dd", "conv=notrunc,sparse", "bs=4K", f"if={file}", f"of={original / file.name}"])
+    rig.expect_takeover("host0")
     rig.resume("host0")
     tell(program, "read")
-    wait_until(lambda: rig.daemon("host0").poll() is not None or select.select([program.stdout], [], [], 0)[0])
-    assert rig.daemon("host0").poll() is not None, f"served from an old state: {next_line(program)}"
-    rig.await_exit("host0")
-    assert start_host(rig) is None
-    assert program.wait(PATIENCE) == -signal.SIGKILL
+    assert next_line(program) == "ended with status -9", "served from an old state"
+    wait_until(lambda: all(words in rig.logs()["host0"] for words in ("ended by SIGABRT", "an old copy")))
 
 
 @pytest.mark.parametrize("backup_lacks", ["versions", "a donor"])
@@ -221,7 +219,8 @@ def test_a_backup_over_the_hosts_record_in_use_has_no_write_dropped(rig, backup_
         file.write(backup)
     if backup_lacks == "a donor":
         wait_until(lambda: "backup_that_lacks_donors" in rig.logs()["host0"], what="the daemon to stop")
-        rig.await_exit("host0")
+        rig.expect_takeover("host0")
+        assert rig.await_exit("host0") == 1, "its successor did not refuse"
         assert start_host(rig) == 1 and "older than the page table" in rig.logs()["host0"]
         return
     assert ask(program, "3 1") == misplaced.RIGHT

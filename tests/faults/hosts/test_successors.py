@@ -9,8 +9,8 @@ import time
 import pytest
 
 from actors import Actor
-from hosts.test_daemon_health import stopped
 from local_cluster import MiB, children_of, farfence, process_state, wait_until
+from lost_cores import stopped, threads_named
 from record import PATIENCE
 from runs import next_line
 
@@ -57,7 +57,7 @@ def test_a_daemon_that_hangs_is_killed_before_its_successor_serves(rig, threads)
         wait_until(lambda: process_state(old) == "T")
         assert job.ask("read") == 0
     else:
-        with stopped(old, threads):
+        with stopped(threads_named(old, threads)):
             wait_until(lambda: starts(rig) == 2)
             assert job.ask("read") == 0
     wait_until(lambda: process_state(old) is None and f"daemon {old} hangs" in rig.logs()["host0"])
