@@ -98,6 +98,8 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [robust-mutexes](robust-mutexes.md) | How robust mutexes in far memory survive their owner |
 | [runtimes](runtimes.md) | What language runtimes and servers needed |
 | [library-contract](library-contract.md) | The library has an allocator's contract |
+| [counting-waits](counting-waits.md) | Every wait is counted by kind, and how far `explain`'s slowdown is from the clock |
+| [habits](habits.md) | Zeros, brief mappings, lazy frees, sealing and sparse touches in memory that fits |
 | [overheads](overheads.md) | A process discards resident pages by itself |
 | [resident-programs](resident-programs.md) | Heaps open ahead, and resident pages move in `mremap` |
 | [spared-pages](spared-pages.md) | An allocator's small discards are zeroed in place |

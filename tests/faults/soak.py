@@ -49,6 +49,7 @@ def start_recorders(rig):
         rig.recorder("holding", host=1, roles="ooi", size=4 * MiB, limit=MiB, run_class="latency"),
         allocating,
         rig.recorder("steady", host=1, roles="rws", size=16 * MiB, reserve=2 * MiB),
+        rig.recorder("sealing", host=1, plain=True, roles="mmx", size=MiB, limit=3 * MiB),
         rig.recorder("purging", host=1, roles="ppx", size=MiB, limit=2 * MiB, run_class="latency"),
     ]
 

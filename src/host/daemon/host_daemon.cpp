@@ -309,6 +309,7 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
     return (left_out == 0 ? processor_time_of(pid) : processor_time_without(pid, left_out))
         .value_or(Duration());
   };
+  cache_options.user_time = [](int pid, int /*left_out*/) { return user_time_of(pid).value_or(Duration()); };
   const auto cache = Cache::create(cache_options);
   FARFENCE_TRY(cache);
   const auto state =
