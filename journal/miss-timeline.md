@@ -70,7 +70,7 @@ We tried four cures, three runs each in turn. None is distinguishable from noise
 | Scans have `SCHED_BATCH` | 79, 80, 73 | 451, 455, 438 | 0.89, 0.93, 0.84 |
 | All four | 81, 85, 76 | 442, 483, 471 | 0.89, 1.02, 0.89 |
 
-The first two runs met a busy hypervisor. What would help is choosing the CPUs of users' threads, which is not ours to do.
+The first two runs met a busy hypervisor. What would help is choosing the CPUs of users' threads, which is not ours to do. [A later study](threads-without-a-core.md) does it for a moment.
 
 ## What bounds the scans
 

@@ -28,7 +28,7 @@ The keeper needs nothing in the program, which we liked. It also needs a counter
 - **Spinning inside the kernel,** in a BPF program on the fault path. It should match a hint. The hook that it needs, function tracing, is refused on our
   machines, and we did not look for another.
 - **An io_uring poll on the userfaultfd,** which keeps its submitter awake without a handler. By reading, it wakes every such thread of the process
-  at each fault, and makes their `epoll_wait` fail with `EINTR`.
+  at each fault, and makes their `epoll_wait` fail with `EINTR`. [A later probe](threads-without-a-core.md) showed that, and short writes too.
 
 ## What a signal in any fault can break
 
