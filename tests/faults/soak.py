@@ -13,7 +13,7 @@ import pytest
 
 from containers.test_recorded import boxed_recorder
 from engines import Runc
-from local_cluster import MiB, execute, wait_until
+from local_cluster import MiB, execute, read_unless_gone, wait_until
 from record import PATIENCE
 from test_mixed_changes import Fleet, change_keys_and_delete_files
 from test_mixed_faults import hinder
@@ -47,11 +47,21 @@ def start_recorders(rig):
         rig.recorder("unbounded", host=0, roles="hs", limit=0),
         rig.recorder("pinning", host=0, plain=True, roles="iif", size=4 * MiB, limit=MiB),
         rig.recorder("holding", host=1, roles="ooi", size=4 * MiB, limit=MiB, run_class="latency"),
+        rig.recorder("spinning", host=1, plain=True, roles="rwf", size=4 * MiB, limit=MiB, run_class="latency"),
         allocating,
         rig.recorder("steady", host=1, roles="rws", size=16 * MiB, reserve=2 * MiB),
         rig.recorder("sealing", host=1, plain=True, roles="mmx", size=MiB, limit=3 * MiB),
         rig.recorder("purging", host=1, roles="ppx", size=MiB, limit=2 * MiB, run_class="latency"),
     ]
+
+
+def await_whole_affinities(recorder):
+    """A daemon may have been killed while it moved a thread."""
+    def affinities():
+        threads = map(int, os.listdir(f"/proc/{recorder.process.pid}/task"))
+        return read_unless_gone(threads, os.sched_getaffinity)
+
+    wait_until(lambda: all(cores == os.sched_getaffinity(0) for cores in affinities()), PATIENCE)
 
 
 def fill_all_but(rig, mib):
@@ -113,6 +123,7 @@ def test_soak(make_rig, seed, fleet):
             end()
         for recorder in working:
             recorder.await_progress()
+            await_whole_affinities(recorder)
     figures = rig.verify(refusals=watch_room, full=bool(room_mib))
     assert figures["resident_samples"] > 0 and figures["samples_below_reservation"] == 0
     assert figures["evictions"] > 0
