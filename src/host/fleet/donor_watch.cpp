@@ -217,8 +217,7 @@ std::optional<DonorIndex> DonorWatch::call_witness(DonorIndex index, Instant now
 
 void DonorWatch::set_stopped(DonorIndex index, bool has_stopped) {
   if (std::exchange(donors_[index].has_stopped, has_stopped) == has_stopped) return;
-  if (has_stopped)
-    spdlog::info("donor {} has stopped answering, so writes go around it", state_.name_of(index));
+  if (has_stopped) spdlog::info("donor {} is late: it has stopped answering", state_.name_of(index));
   DonorView view = state_.view[index];
   view.late = has_stopped;
   state_.update(index, view);

@@ -86,7 +86,7 @@ void Outbox::set_stage(uint32_t slot, Slot::Stage stage) {
   const Slot::Stage before = std::exchange(slots_[slot].stage, stage);
   postings_[slot] = ++last_posting_;
   in_flight_ += int{stage == Slot::Stage::sent} - int{before == Slot::Stage::sent};
-  share_.release(std::exchange(slots_[slot].part, 0));
+  if (stage != Slot::Stage::sent) share_.release(std::exchange(slots_[slot].part, 0));
   if (before == Slot::Stage::blocked) blocked_.erase(slot);
   if (stage == Slot::Stage::blocked) blocked_.insert(slot);
 }
