@@ -35,12 +35,27 @@ On a whole guest of 32 vCPUs, `bench full-host --size 64M --job-size 256M` gave 
 So asking both costs the host a core and doubles the donors' reads, and gains nothing on a full host, whose links are never idle. We did not build a test for idle links for the sake of a light, busy host.
 Early reads seemed to cost the quiet host 4-5 µs. Each took the partition's lock and read its log on the polling thread, so they now use a ring of their own (`host/paging/fetching/early_reads.h`).
 
+The final code then took turns with itself, but for early reads and the 8 ms below, with `--size 32M --job-size 256M --warm-up 4`. Donors had their stand-in threads by then. No read was wrong.
+
+| | Without | With |
+|---|--:|--:|
+| Busy, beside scans: miss p99, µs | 893, 868, 664 | 516, 397, 397 |
+| Its query p99, ms | 3.9, 3.6, 2.3 | 3.4, 2.4, 2.3 |
+| Quiet, beside scans: access p99, µs | 91, 95, 82 | **97, 96, 88** |
+| Its query p99 | 934, 975, 811 | **1,081, 991, 868** |
+| Its host's cores | 7.1, 7.2, 6.7 | **7.5, 7.8, 6.9** |
+| Quiet, as a donor dies: access p99 | 95, 93, 84 | 91, 92, 85 |
+| Its query p99 | 983, 983, 836 | 1,196, 958, 819 |
+
+So they may still cost a quiet host a few µs, though only one of its two phases shows it. We keep them, since they take 40-55% off a busy one's miss p99.
+
 ## The limit
 
 We first let early reads draw on [the account of second reads](staying-calm.md#second-reads), with 448 reads in advance in place of 64. The modelled overload then sent 1.9-2.0 times its usual messages for six seconds, where 1.3 is allowed.
 So they have their own account, for the whole host: one for every six reads, and 64 in advance. That gave 1.27. Sending none to a donor that is suspected or distant gave 1.22, against 1.23 before.
 
-A read that a later one has overtaken is in no queue, so its repeat is under no limit once it is 4 ms old. That is what ends the long waits behind a policer.
+A donor that has promptly answered a later read has no queue, so a repeat to it is under no limit once the read is 4 ms old. At first only the donor that was last asked counted.
+But that one is suspected, and gets no new reads. Behind the policer the longest access then took 537, 436 and 141 ms, against 542, 539 and 513 before.
 
 ## Writes beside a dead donor
 
@@ -56,7 +71,26 @@ The outbox waited 5 ms after each change of the map, and this takes two. It now 
 | Longest write of any process as a donor dies, ms | |
 |---|--:|
 | 0.6.1, on a whole guest, quiet and busy | 66-78, 89-104 |
-| Now, on twelve cores, once | 16 |
-| Now, on a whole busy guest, six runs | 27-48 |
+| A whole quiet guest, without the 8 ms | 80, 77, 79 |
+| With them | 14, 21, 22 |
+| With them, on a busy guest, six runs | 27-48 |
 
 A host that only writes finds the death at its first timeout, 20 ms later.
+
+## What scans add
+
+This is one modelled host with 27,000 misses a second and four donors. Its twelve scans read 13.5 Gbit/s, and four of them write that back, which is five times as much writing as on the real full host.
+
+| | Access p99, µs | A read's p99 |
+|---|--:|--:|
+| No scans | 50 | 26 |
+| Scans that only read | 51 | 30 |
+| As above | 59 | 47 |
+| Writes of two pages | 58 | 44 |
+| All messages of three pages | 56 | 40 |
+| Of two | 54 | 35 |
+| No bursts to catch up | 59 | 47 |
+| Streams that are twice as slow | 60 | 51 |
+
+Only shorter messages help, and [on real daemons](miss-timeline.md#what-each-change-gained) four pages in place of five already cost the scans a tenth, for no gain that showed. So the pace is unchanged.
+Of the 23 µs that a typical miss has over the least, [5.5 are spent behind scans on the link](where-a-miss-waits.md).

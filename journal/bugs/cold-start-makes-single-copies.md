@@ -21,8 +21,10 @@ Giving heartbeats [a queue of their own in the donor](../donor-threads.md) did n
 
 **Fix.** Each process could send hundreds of pages before any answer. Its [window](../own-load.md) now starts small, and follows the queues that its replies have met.
 
-**Tests.** `src/host/link/flow_window_test.cpp`, `test_a_cold_start_on_slow_links_leaves_no_copy_out` in `tests/faults/network/test_unknown_link_rates.py`, and `test_jobs_start_together_over_slow_links_after_a_rest` in `tests/faults/network/test_stalls_beside_bad_links.py`.
+**Tests.** `src/host/link/donor_window_test.cpp`, `test_a_cold_start_on_slow_links_leaves_no_copy_out` in `tests/faults/network/test_unknown_link_rates.py`, and `test_jobs_start_together_over_slow_links_after_a_rest` in `tests/faults/network/test_stalls_beside_bad_links.py`.
 
 **Still open.** With eight hosts and three donors on four cores of a busy machine, donors were called silent in two runs of five, or two of 46 waves. Up to 4 MiB then lacked a copy.
 The queue at a donor often passes 60 ms, and can reach 150, even with all windows at their least. Their pages explain only about 20 ms. In a trace about two thirds of the replies freed no page, so the rest is probably repeats of writes that timed out in that queue.
 Timeouts that follow the measured queue were not tried, since timeouts also bring on the heartbeats that teach a host patience.
+
+Timeouts [now follow it](../donor-windows.md). On twenty cores with a load of 200-500, a donor was then called silent in two runs of the second test in twenty, once each. Those were not traced, and the old code was not run under the same load.

@@ -17,3 +17,5 @@ At first only a wait for a free frame ended the forfeits. Accesses, probably to 
 **Tests.** `WritesAreShorterIfManyFlowsShareLittleCredit` in `src/host/link/link_scheduler_test.cpp`, and `test_many_programs_fill_their_memory_at_once_over_slow_links` in `tests/faults/network/test_stalls_beside_bad_links.py`.
 
 **Still open.** In five runs on four cores of a busy machine, the longest access took 0.5-0.9 s. That is within the bound, but with little to spare.
+
+With [a window for each donor](../donor-windows.md) it took 0.25-0.35 s in three runs on twelve cores, against 0.35 and 0.68 before. With three tests at once it took 0.63-1.07 s, against 0.57-0.59, and on cores that were overloaded many times over, 1.0-1.5 s.

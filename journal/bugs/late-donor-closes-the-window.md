@@ -13,7 +13,7 @@ Considered and not tried: counting only a queue that all donors share would igno
 
 **Left.** A queue that we build slowly at one donor gets the same allowance, for each process. A delay that all donors share still closes the window. Read-ahead has no allowance.
 
-**Test.** `StaysOpenBesideOneLateDonor` in `src/host/link/flow_window_test.cpp`, in simulated time, with delays from 10 to 500 ms.
+**Test.** `StaysOpenBesideOneLateDonor` in the window's unit tests of that time, in simulated time, with delays from 10 to 500 ms.
 
 **Measured** on an overloaded machine, in three runs at 250 ms. The services made at least 4,000 accesses in 3 s, up from about 600. The longest took 0.3 s in one run. In the other two the host called the donor late, and the longest took 1.6 and 1.8 s. So it did in one run at 450 ms, with 3.8 s.
 
@@ -31,3 +31,6 @@ Considered and not tried: counting only a queue that all donors share would igno
 With the last, a delay that grew to 250, 300 or 450 ms gave 0.13-0.42 s in six runs. 0.6.0 gave 1.2 s at 450 ms, in one. The test is `OpensWithALongDelayAtOneDonorWhateverHeartbeatsSay`.
 
 **Still open.** A step to 450 ms gave 0.9 s, and 1.3 s if only bulk answers were late. `test_many_threads_write_beside_a_donor_that_stays_late` in `tests/faults/network/test_stalls_beside_bad_links.py` makes such a step, and is expected to fail. It failed in four runs of seven, with three at a time on four cores, and passed in one more.
+
+**With [a window for each donor](../donor-windows.md),** the late one narrows only its own. But the test is no better: its longest access took 0.43-1.02 s in six runs, against 0.33-0.86 in five before, on twelve cores of an overloaded machine.
+We suspect that an access can still wait for two of that donor's round trips, since nothing is known of the delay until the first has ended. That was not traced.

@@ -1,4 +1,4 @@
-# A host never learns the round trip of a donor that stays late (open)
+# A host never learnt the round trip of a donor that stays late
 
 **Found** by a model that traced [the late donor's stalls](late-donor-closes-the-window.md). 0.6.0 has the same code.
 
@@ -8,8 +8,8 @@
 
 **Tried, and undone.** Timing each heartbeat that left after the last *timed* answer cured it: the round trip followed the delay, and the timeouts ended. But a host then asks that donor seldom, and waits eight round trips for silence.
 In simulated time, a donor with a queue of 300 ms that died was gone around after 500-982 ms, against 413-438 ms (40 moments of death each).
-`ADonorWithALongRoundTripIsNotWaitedForLongerWhenItDies` failed. It passes today only because the round trip stays at 4 ms.
+`ADonorWithALongRoundTripIsNotWaitedForLongerWhenItDies` failed. It passed only because the round trip stays at 4 ms.
 
-**Left to try.** That change, with a heartbeat to such a donor at least every 80 ms, and `Pulse::waited` counted from the oldest one under way. The rest between trials would have to shrink too.
+**Fix.** That same change. Since [a long round trip counts for less](../staying-calm.md#the-limits) before silence, that test passes with it. Writes now also [time out by their own delay](../donor-windows.md).
 
-**Test.** `test_a_host_learns_the_round_trip_of_a_donor_that_stays_late` in `tests/faults/network/test_stalls_beside_bad_links.py` is expected to fail.
+**Tests.** `ALongRoundTripIsLearntThoughSeveralHeartbeatsAreAlwaysUnderWay` in `src/host/fleet/pulse_test.cpp`, and `test_a_host_learns_the_round_trip_of_a_donor_that_stays_late` in `tests/faults/network/test_stalls_beside_bad_links.py`.

@@ -139,14 +139,14 @@ TEST_F(WatchTest, EarlyReadsAreAtMostOneInSixAndLeaveTheOthersTheirTurns) {
   EXPECT_TRUE(fleet_.may_read_again(0, Repeat::timely, now_));
 }
 
-TEST_F(WatchTest, AReadThatALaterOneHasOvertakenIsRepeatedWhateverTheLimits) {
+TEST_F(WatchTest, ADonorThatHasAnsweredALaterReadIsAskedAgainWhateverTheLimits) {
   const Copies order{{.ref = {.donor = 0}}, {.ref = {.donor = 1}}};
   const Instant asked = now_ - 5ms;
   while (copy_to_ask_again(order, 0, asked, asked, fleet_, now_) != nullptr) continue;
-  fleet_.time_read(0, asked - 1ms, asked - 900us, /*asked_once=*/true);
-  fleet_.time_read(0, asked + 1ms, asked + 1100us, /*asked_once=*/false);
+  fleet_.time_read(1, asked - 1ms, asked - 900us, /*asked_once=*/true);
+  fleet_.time_read(1, asked + 1ms, asked + 1100us, /*asked_once=*/false);
   EXPECT_EQ(copy_to_ask_again(order, 0, asked, asked, fleet_, now_), nullptr);
-  fleet_.time_read(0, asked + 1ms, asked + 1100us, /*asked_once=*/true);
+  fleet_.time_read(1, asked + 1ms, asked + 1100us, /*asked_once=*/true);
   EXPECT_EQ(copy_to_ask_again(order, 0, asked, asked, fleet_, now_), &order[1]);
 }
 

@@ -77,7 +77,6 @@ def test_many_threads_write_beside_a_donor_that_stays_late(own_network, make_clu
     assert_no_stall(services, 8)
 
 
-@pytest.mark.known_bug("round-trip-is-never-learnt", shows="its round trip is given as", depends_on_timing=True)
 def test_a_host_learns_the_round_trip_of_a_donor_that_stays_late(own_network, make_cluster):
     rig = make_cluster(TunnelledRig, donors=6, domains="abc" * 2, donor_mib=192, donor_mbit=1000, delay_us=20)
     Actor(rig, "service", "fill 24", "thread 8; repeat; write-any; sleep 10000", reserve="8M", limit="8M", wait="sleep")

@@ -15,18 +15,18 @@ inline const Copy& copy_after(const Copies& order, DonorIndex donor) {
   return last == order.end() ? order[0] : order[(last - order.begin() + 1) % order.size()];
 }
 
-// The same, if that read has gone unanswered. Null if no donor may be asked again yet. A read that is known
-// to be lost adds to no queue, so it is under no limit. Other processes may be taking every turn, so one is
-// asked in any case after a long wait.
+// The same, if that read has gone unanswered. Null if no donor may be asked again yet. One that has promptly
+// answered a later read has no queue to add to, so it is under no limit. Other processes may be taking every
+// turn, so one is asked in any case after a long wait.
 inline const Copy* copy_to_ask_again(const Copies& order, DonorIndex donor, Instant wanted_at,
                                      Instant last_asked, Fleet& fleet, Instant now) {
   const Duration waited_before = last_asked - wanted_at;
   if (now - last_asked >= std::clamp<Duration>(waited_before, 500ms, 2s)) return &copy_after(order, donor);
   const bool is_overdue = now - last_asked >= std::clamp<Duration>(waited_before / 2, 4ms, kLongestHedge);
-  if (is_overdue && fleet.has_overtaken(donor, last_asked)) return &copy_after(order, donor);
   for (size_t left = order.size(); left != 0; --left) {
     const Copy& copy = copy_after(order, donor);
     donor = copy.donor();
+    if (is_overdue && fleet.has_overtaken(donor, last_asked)) return &copy;
     if (fleet.may_read_again(donor, is_overdue ? Repeat::overdue : Repeat::timely, now)) return &copy;
   }
   return nullptr;
