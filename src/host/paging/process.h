@@ -87,8 +87,6 @@ class AddressSpace {
   virtual bool poison(Page page) = 0;
   // Makes waiting threads touch their pages again.
   virtual void wake(PageRange pages) = 0;
-  virtual void begin_pause() {}
-  virtual void end_pause() {}
 };
 
 struct ChildRecord;

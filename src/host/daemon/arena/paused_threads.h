@@ -26,22 +26,8 @@ class PausedThreads {
   // The pause for which threads should now sleep on, if any.
   [[nodiscard]] std::optional<uint32_t> current_pause() const {
     const uint32_t edges = pause_.edges;
-    if (edges % 2 != 0 && edges != overdue_) return edges;
-    if (own_ != 0 && own_number_ != overdue_) return own_number_;
-    return std::nullopt;
+    return edges % 2 != 0 && edges != overdue_ ? std::optional(edges) : std::nullopt;
   }
-  void begin() {
-    if (own_++ == 0) own_number_ += 2;
-  }
-  void end() {
-    if (--own_ != 0) return;
-    std::unique_lock lock(mutex_);
-    if (waiting_.empty()) return;
-    due_ = Instant{};
-    lock.unlock();
-    on_due_();
-  }
-  std::atomic<uint32_t> own_ = 0, own_number_ = 0;
 
   void add(PageRange pages, uint32_t pause) {
     std::unique_lock lock(mutex_);
@@ -58,11 +44,11 @@ class PausedThreads {
     const std::lock_guard lock(mutex_);
     if (waiting_.empty()) return std::nullopt;
     const auto [pages, pause] = waiting_.front();
-    if (const auto current = current_pause(); current && (*current == pause || *current % 2 == 0)) {
-      if (std::exchange(timed_, *current) != *current) deadline_ = now + kLongestWait;
+    if (current_pause() == pause) {
+      if (std::exchange(timed_, pause) != pause) deadline_ = now + kLongestWait;
       due_ = deadline_;
       if (now < deadline_) return std::nullopt;
-      overdue_ = *current;
+      overdue_ = pause;
     }
     waiting_.pop_front();
     if (waiting_.empty()) due_ = kNever;

@@ -288,7 +288,6 @@ int Userfault::set_protection(PageRange pages, uint64_t mode) const {
 // In one call, whatever the stripes, so that a refusal has changed no page.
 bool Userfault::unprotect(PageRange pages) {
   const std::optional<uint32_t> pause = current_pause();
-  if (!pause) wake(pages);  // The thread then wakes during the flush.
   const int error =
       half_forked_ ? EAGAIN : set_protection(pages, pause ? UFFDIO_WRITEPROTECT_MODE_DONTWAKE : 0);
   if (error == EAGAIN) {

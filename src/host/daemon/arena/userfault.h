@@ -81,8 +81,6 @@ class Userfault final : public AddressSpace {
   bool protect(PageRange pages) override;
   bool poison(Page page) override;
   void wake(PageRange pages) override;
-  void begin_pause() override { paused_->begin(); }
-  void end_pause() override { paused_->end(); }
 
  private:
   bool read_some_reports(std::vector<Fault>& faults, Stripe stripe);

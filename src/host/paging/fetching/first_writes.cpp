@@ -33,9 +33,7 @@ PageRange FirstWrites::run_from(Page first) const {
 }
 
 void FirstWrites::lift() {
-  if (in_pause) context_.space.begin_pause();
   for (Lift& lift : lifts_) lift.done = context_.space.unprotect(lift.pages);
-  if (in_pause) context_.space.end_pause();
 }
 
 void FirstWrites::finish() {

@@ -23,7 +23,6 @@ class FirstWrites {
   // False if the page is clean no more.
   [[nodiscard]] bool claim(const Fault& fault, bool look_ahead, PageState from = PageState::clean);
   void lift();
-  bool in_pause = false;
   void finish();
   // For the pages that have not become dirty.
   void wake_the_rest();

@@ -14,7 +14,6 @@ void Serving::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
   core_.plain.take_hints(rest);
   if (!core_.is_rebuilt()) recover_extents_of(core_, rest);
   const bool any = !rest.empty();
-  const bool gathered = gathered_.exchange(rest, now);
   const uint32_t turns =
       core_.frame_queue.exchange(rest, /*yield=*/static_cast<bool>(core_.plain.any_starved), now);
   for (const Fault& fault : rest) core_.context.anticipate(fault.page);
@@ -27,7 +26,6 @@ void Serving::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
     errands.reads.compose(lane);
   });
   core_.frame_queue.release(turns);
-  errands.writes.in_pause = gathered;
   tend_frame_queue();
   note_hedges(errands);
   run(errands, lane, now);
@@ -64,7 +62,7 @@ bool Serving::leave_log_to_upkeep(const Errands& errands, Instant now) {
 }
 
 Instant Serving::due() const {
-  const Instant next = std::min({demand_due_.load(), core_.frame_queue.due(), gathered_.due()});
+  const Instant next = std::min(demand_due_.load(), core_.frame_queue.due());
   return core_.context.table.count(PageState::loading) != 0
              ? std::min({next, hedge_due_.load(), early_.next_due()})
              : next;

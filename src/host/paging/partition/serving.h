@@ -1,6 +1,5 @@
 #pragma once
 
-#include "host/paging/fetching/gathered_writes.h"
 #include "host/paging/partition/core.h"
 
 namespace farfence::host {
@@ -28,7 +27,6 @@ class Serving {
   void take_failures(const Lane& lane, Instant now);
 
   PartitionCore& core_;
-  GatheredWrites gathered_{core_.context};
   alignas(64) std::atomic<Instant> demand_due_{};
   std::atomic<Instant> hedge_due_ = kNever;      // It counts only while some page is loading.
   std::atomic<Instant> put_off_since_ = kNever;  // Since when workers have found the lock taken.
