@@ -4,61 +4,7 @@
 
 #include "client/look_ahead/code.h"
 
-// for (; op != nullptr;) op = op->run(*machine, *op), unrolled so that nearly each operation is called from a
-// place of its own. A processor cannot predict one call with thousands of targets.
-asm(R"(
-  .text
-  .hidden farfence_run_ops
-  .type farfence_run_ops, @function
-farfence_run_ops:
-  .cfi_startproc
-  push %rbx
-  .cfi_adjust_cfa_offset 8
-  .cfi_rel_offset %rbx, 0
-  push %rbp
-  .cfi_adjust_cfa_offset 8
-  .cfi_rel_offset %rbp, 0
-  push %rax
-  .cfi_adjust_cfa_offset 8
-  mov %rdi, %rbx
-  mov %rsi, %rax
-  jmp 2f
-1:
-  .rept 8192
-  mov %rbx, %rdi
-  mov %rbp, %rsi
-  call *(%rsi)
-  add $32, %rbp
-  cmp %rax, %rbp
-  {disp32} jne 2f
-  .endr
-2:
-  mov %rax, %rbp
-  test %rax, %rax
-  jz 3f
-  shr $5, %eax
-  and $8191, %eax
-  imul $21, %eax
-  lea 1b(%rip), %rcx
-  add %rcx, %rax
-  jmp *%rax
-3:
-  pop %rax
-  .cfi_adjust_cfa_offset -8
-  pop %rbp
-  .cfi_adjust_cfa_offset -8
-  pop %rbx
-  .cfi_adjust_cfa_offset -8
-  ret
-  .cfi_endproc
-  .size farfence_run_ops, . - farfence_run_ops
-)");
-
-extern "C" void farfence_run_ops(farfence::client::look::Machine* machine, farfence::client::look::Op* op);
-
 namespace farfence::client::look {
-
-static_assert(sizeof(Op) == 32 && offsetof(Op, run) == 0);
 
 void Machine::start_at(const ucontext_t& context, uintptr_t thread_base) {
   constexpr std::array<int, kGeneralRegisters> kOrder{REG_RAX, REG_RCX, REG_RDX, REG_RBX, REG_RSP, REG_RBP,
@@ -85,7 +31,7 @@ void Machine::start_at(const ucontext_t& context, uintptr_t thread_base) {
 
 bool Machine::run(int jumps) {
   jumps_left = jumps;
-  farfence_run_ops(this, std::exchange(next, nullptr));
+  for (Op* op = std::exchange(next, nullptr); op != nullptr;) op = op->run(*this, *op);
   return next != nullptr && !memory.is_full();
 }
 
