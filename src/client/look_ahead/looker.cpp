@@ -81,11 +81,12 @@ void Looker::await_pages() const {
 }
 
 // Each page saves a miss, and all the time since its own came is lost. No one look counts for much, since its
-// thread may have been preempted.
+// thread may have been preempted. A page that has not come shows that frames or the link are short.
 void Looker::judge(Place& place, uint64_t began, uint64_t came_at, const ProgramsPages::Arrivals& arrivals) {
   usual_wait_ = ((15 * usual_wait_) + std::min({came_at - began, 2 * usual_wait_, kLongestTicks / 2})) / 16;
   const uint64_t saved = (arrivals.further * ticks_for_miss()) + (arrivals.made_writable * kFaultTicks);
-  const uint64_t lost = std::min<uint64_t>(__rdtsc() - came_at, saved + (2 * ticks_for_miss()));
+  const uint64_t lost = std::min<uint64_t>(__rdtsc() - came_at, saved + (2 * ticks_for_miss())) +
+                        (arrivals.awaited * ticks_for_miss());
   place.gain += static_cast<int32_t>((static_cast<int64_t>(saved - lost) - place.gain) / 32);
 }
 

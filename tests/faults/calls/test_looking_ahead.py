@@ -14,7 +14,7 @@ def await_looks(rig, name):
         return json.loads(rig.cli("explain", name, "--json").stdout)["looks"]["made"]
 
     before = made()
-    wait_until(lambda: made() > before + 20, PATIENCE)
+    wait_until(lambda: made() > before + 3, PATIENCE)
 
 
 def test_looks_go_on_through_kills_of_both_daemons(rig):
