@@ -7,7 +7,6 @@
 
 #include "base/log_writer.h"
 #include "base/process.h"
-#include "base/scheduling.h"
 #include "host/daemon/arena/page_map.h"
 #include "host/daemon/arena/sharers.h"
 #include "host/daemon/sampler/readings.h"
@@ -277,14 +276,10 @@ void ServedProcess::ring_evictor() {
   wake_futex(bell);
 }
 
-// A thread waits for the returner, which therefore must not wait out another's slice.
 void ServedProcess::ring_returner() {
-  auto& wanted = origin_.link.channel().wanted;
-  if (const int returner = wanted.returner; returner != 0 && returner_.exchange(returner) != returner) {
-    if (const int tid = outer_tid(pid_, returner); is_thread_of(pid_, tid)) shorten_slice(tid);
-  }
-  ++wanted.bell;
-  wake_futex(wanted.bell);
+  std::atomic<uint32_t>& bell = origin_.link.channel().wanted.bell;
+  ++bell;
+  wake_futex(bell);
 }
 
 void ServedProcess::wake_caller() { wake_futex(origin_.link.channel().mailbox.answered); }

@@ -138,7 +138,6 @@ class ServedProcess final : private Surroundings, private FaultSource {
   std::shared_ptr<int> ending_;  // Destroyed last.
   Origin origin_;
   std::atomic<int> pid_ = 0;
-  std::atomic<int> returner_ = 0;  // The last one that was rung, by its id in the process.
   Fd pidfd_;                       // Set before pid_.
   std::atomic<bool> ended_;
   std::atomic<uint64_t> expected_child_ = 0;
