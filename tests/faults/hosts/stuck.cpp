@@ -62,6 +62,7 @@ int main(int count, char** words) {
   for (size_t page = 0; page < kPages; ++page) heap[page * kPage] = 1;
   if (!in_a_child) {  // This sends all changes out, so that no page stays writable.
     mprotect(heap, kPages * kPage, PROT_READ);
+    madvise(heap, kPages * kPage, MADV_PAGEOUT);
     mprotect(heap, kPages * kPage, kAccess);
   }
   sum_of(heap);

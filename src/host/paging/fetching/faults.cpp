@@ -160,14 +160,14 @@ bool Faults::serve_zeros(const Fault& fault, Instant now) {
   const Page page = fault.page;
   if (!fault.write && !fault.protection) return mend_zero_page(context_, page);
   if (finder_.must_give_way(page, now) || !finder_.find_frame(/*write=*/true, now)) return false;
-  context_.zero_readers.note_write_to_zeros(fault);
+  const uint32_t ahead = std::min(context_.zero_readers.note_write_to_zeros(page), kArenaPages - 1 - page);
   consult_policy(fault, Absence::fresh, now);
   context_.admit(page, /*dirty=*/true, Arrival::fresh);
   if (!context_.space.unprotect({page, 1})) return false;
   if (context_.frozen() || eviction_.short_of_replicas() || context_.table.inherited.is_counting())
     return true;
   prefetch_.start(ahead_);
-  for (const PageRange pages : ahead_.ranges) lift_zero_pages(context_, pages, kFramesLeftForDemand);
+  lift_zero_pages(context_, {page + 1, ahead}, kFramesLeftForDemand);
   return true;
 }
 

@@ -19,6 +19,8 @@ namespace farfence::host {
 // For a read of a page that has its zeros already, which is nearly always an old report. False to try again.
 [[nodiscard]] bool mend_zero_page(Context& context, Page page);
 // Makes dirty those of the pages that are shown zeros and may be written, until only `spare_frames` are free.
+// Such a page has a frame but no memory until it is written, which its cgroup's account cannot see. So this
+// is only for a few that are about to be.
 void lift_zero_pages(Context& context, PageRange pages, uint64_t spare_frames);
 
 }  // namespace farfence::host

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <utility>
@@ -9,29 +10,40 @@
 
 namespace farfence::host {
 
-// A nudge does not say whether a touch is a write. So an instruction that touches new memory is tried on one
-// page of zeros. If it faults there again it writes, and if it goes on to another page it reads.
-// A thread that has spun in vain faults again too, so a writer is tried anew at one page in 32.
+// Guesses who only reads new memory. Zeros are no use to a thread that writes the page next, and a nudge does
+// not even say whether a touch is a write. So each instruction, or each thread that sleeps, is first tried on
+// one page of zeros. It is a writer if that page is written before it touches another. A writer is tried anew
+// at one page in 32.
 class ZeroReaders {
  public:
   // For any thread.
   [[nodiscard]] bool may_be_read(const Fault& fault) const {
-    const bool is_writer = fault.nudged && site_of(fault).writer == fault.instruction;
-    return !fault.write && (!is_writer || scramble(fault.page) % 32 == 0);
+    const uint64_t name = name_of(fault);
+    return !fault.write && (sites_[name % kSites].writer != name || scramble(fault.page) % 32 == 0);
   }
 
-  // These two are for the lock's holder. The first returns whether the fault is known to be a read.
+  // ---- For the lock's holder.
+
+  // Returns whether the fault is a known reader's.
   bool note_zeros_for(const Fault& fault) {
-    if (!fault.nudged) return true;
-    Site& site = site_of(fault);
+    const uint64_t name = name_of(fault);
+    Site& site = sites_[name % kSites];
     site.page = fault.page;
     site.writer = 0;
-    return std::exchange(site.tried, fault.instruction) == fault.instruction;
+    return std::exchange(site.tried, name) == name;
   }
-  void note_write_to_zeros(const Fault& fault) {
-    Site& site = site_of(fault);
-    if (fault.nudged && site.tried == fault.instruction && site.page == fault.page)
-      site.writer = std::exchange(site.tried, 0);
+
+  // Returns how many of the next pages are likely to be written too: a quarter of those written in order.
+  uint32_t note_write_to_zeros(Page page) {
+    constexpr uint32_t kMostAhead = 32;
+    for (Site& site : sites_) {
+      if (site.tried != 0 && site.page == page) site.writer = std::exchange(site.tried, 0);
+    }
+    auto* sweep = std::ranges::find(sweeps_, page, &PageRange::end);
+    if (sweep == sweeps_.end()) *(sweep = &sweeps_[oldest_sweep_++ % sweeps_.size()]) = {page, 0};
+    const uint32_t ahead = std::min(sweep->count / 4, kMostAhead);
+    sweep->count += 1 + ahead;
+    return ahead;
   }
 
  private:
@@ -42,10 +54,14 @@ class ZeroReaders {
   };
   static constexpr size_t kSites = 251;
 
-  [[nodiscard]] const Site& site_of(const Fault& fault) const { return sites_[fault.instruction % kSites]; }
-  Site& site_of(const Fault& fault) { return sites_[fault.instruction % kSites]; }
+  // Never zero.
+  static uint64_t name_of(const Fault& fault) {
+    return (fault.nudged ? fault.instruction : fault.thread) + 1;
+  }
 
   std::array<Site, kSites> sites_;
+  std::array<PageRange, 32> sweeps_{};
+  size_t oldest_sweep_ = 0;
 };
 
 }  // namespace farfence::host
