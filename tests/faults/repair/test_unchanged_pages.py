@@ -34,6 +34,8 @@ def test_a_page_that_was_dirty_during_a_repair_is_sent_though_it_is_unchanged(ma
     actor.do("restate 2")
     rig.restart(rig.donors[0], empty=True)
     rig.await_health()
-    actor.do(FLUSH, "read")
+    before = rig.counter("pages_written")
+    actor.do(FLUSH)  # A read would find what the new copy lacks, and have it mended.
+    wait_until(lambda: rig.counter("pages_written") > before, PATIENCE)
     rig.restart(rig.donors[1], empty=True)
     actor.do("read")
