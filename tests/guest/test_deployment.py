@@ -62,8 +62,12 @@ def host_property(name):
     return shell(f"systemctl show --value --property {name} farfence-host").stdout.strip()
 
 
+def daemon_pid():
+    return json.loads(shell("farfence status --json").stdout)["hosts"][0]["pid"]
+
+
 def hang_the_host():
-    shell(f"kill -STOP {host_property('MainPID')}")
+    shell("systemctl kill --signal=STOP farfence-host")
     wait_until(lambda: host_property("NRestarts") == "1", timeout=200, what="the watchdog")
 
 
@@ -81,9 +85,16 @@ def test_a_service_outlives_restarts_of_the_daemons_and_a_hang():
             shell(f"systemctl restart farfence-{daemon}") if daemon else hang_the_host()
             questions.write(b"\n")
             wait_until(lambda: len(Path("/run/answers").read_text().split()) > count, timeout=120)
+        for count, command in enumerate(["systemctl reload farfence-host", "kill -KILL {}"], 5):
+            old, supervisor = wait_until(daemon_pid, timeout=120), host_property("MainPID")
+            shell(command.format(old))
+            wait_until(lambda: daemon_pid() not in (old, None), timeout=120)
+            questions.write(b"\n")
+            wait_until(lambda: len(Path("/run/answers").read_text().split()) > count, timeout=120)
+            assert host_property("MainPID") == supervisor
         [service] = json.loads(shell("farfence top --json").stdout)["partitions"]
         assert service["pages_read"] > 0
-    assert Path("/run/answers").read_text().split() == ["right"] * 5
+    assert Path("/run/answers").read_text().split() == ["right"] * 7
 
 
 def test_an_ordinary_users_script_uses_sudo_su_and_mount():
@@ -112,7 +123,7 @@ def test_a_program_in_a_container():
 
 def test_numactl_places_local_memory_but_not_far_memory():
     show = "x = b'1' * 2**24; print(open('/proc/self/numa_maps').read())"
-    shell("taskset --all-tasks --pid --cpu-list 0 $(systemctl show --value --property MainPID farfence-host)")
+    shell("taskset --all-tasks --pid --cpu-list 0 " + str(daemon_pid()))
     maps = shell(f'numactl --membind 1 farfence run --attach at-once -- python3 -c "{show}"').stdout.splitlines()
     far = [line for line in maps if line.startswith("68")]
     assert sum(int(pages) for line in far for pages in re.findall(r" N0=(\d+)", line)) >= 4096

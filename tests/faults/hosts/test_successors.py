@@ -12,7 +12,8 @@ from actors import Actor
 from local_cluster import MiB, children_of, farfence, process_state, wait_until
 from lost_cores import stopped, threads_named
 from record import PATIENCE
-from runs import next_line
+from runs import next_line, restart_host
+from service_manager import ServiceManager
 
 
 def starts(rig):
@@ -81,6 +82,15 @@ def test_nothing_outlives_the_supervisor(rig, signal_number, status):
     assert rig.await_exit("host0") == status and len(family) == 2
     wait_until(lambda: not any(map(process_state, family)))
     assert starts(rig) == 1
+
+
+def test_a_service_manager_hears_the_same_supervisor_through_a_takeover(rig):
+    with ServiceManager(rig.dir / "notify") as manager:
+        rig.wrap("host0", manager.prefix)
+        restart_host(rig, no_successor=False)
+        replace(rig, signal.SIGUSR2)
+        before = manager.watchdog_reports
+        wait_until(lambda: manager.watchdog_reports > before, PATIENCE)
 
 
 def test_a_successor_has_the_changes_that_were_made_while_it_stood_by(rig):
