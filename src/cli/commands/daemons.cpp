@@ -154,6 +154,14 @@ Result<int> be_supervised_host(const Settings& settings, const Post& post) {
   return serve_at(post, options).map([] { return 0; });
 }
 
+// A child would find that empty.
+bool has_settings_from_a_stream(const Settings& settings) {
+  const std::filesystem::path config = settings.get_or<std::string>("config", "/dev/null");
+  if (config == "/dev/null" || std::filesystem::is_regular_file(config)) return false;
+  complain(fmt::format("{} can be read only once, so this daemon has no successor", config.string()));
+  return true;
+}
+
 Result<int> be_host(const Invocation& call) {
   if (call.settings.flag("check-config")) return be_daemon<host_from, host::run_host>(call);
   become_daemon();
@@ -161,7 +169,8 @@ Result<int> be_host(const Invocation& call) {
   static const auto& post = *new Result<std::optional<Post>>(Post::join());
   FARFENCE_TRY(post);
   if (*post) return be_supervised_host(call.settings, **post);
-  return call.settings.flag("no-successor") ? be_daemon<host_from, host::run_host>(call) : supervise();
+  const bool is_alone = call.settings.flag("no-successor") || has_settings_from_a_stream(call.settings);
+  return is_alone ? be_daemon<host_from, host::run_host>(call) : supervise();
 }
 
 Result<int> make_key(const Invocation& call) {

@@ -66,7 +66,7 @@ class Supervisor {
       const Instant now = clock_now();
       follow_daemon(now);
       if (has_served_) tend_successor(now);
-      if (now - reported_at_ < 1s) continue;
+      if (!has_served_ || now - reported_at_ < 1s) continue;
       reported_at_ = now;
       sd_notify(/*unset_environment=*/0, "WATCHDOG=1");
     }

@@ -100,6 +100,13 @@ def test_a_successor_has_the_changes_that_were_made_while_it_stood_by(rig):
     assert rig.report_of("host0")["cache_bytes"] == 48 * MiB
 
 
+def test_settings_from_a_pipe_are_not_lost_to_the_supervisor(rig):
+    script = 'exec "${@/#\\/dev\\/null/\\/dev\\/stdin}" < <(printf "$0")'
+    rig.wrap("host0", ["bash", "-c", script, '[host]\\ncache="48M"'])
+    restart_host(rig, no_successor=False, cache=None)
+    assert rig.report_of("host0")["cache_bytes"] == 48 * MiB
+
+
 def test_a_daemon_is_not_stopped_for_a_successor_that_cannot_start(rig):
     job = Actor(rig, "job", "fill 32", "read", limit="4M")
     daemon = rig.pid("host0")
