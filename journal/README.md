@@ -165,6 +165,8 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [key-rotation](key-rotation.md) | One cluster key in common is enough, and removing one ends its sessions |
 | [link-rate](link-rate.md) | Nodes find their link's rate from delay |
 | [own-load](own-load.md) | Each process has a window, so that our own traffic does not delay heartbeats |
+| [donor-windows](donor-windows.md) | A host's processes share one window and one delay for each donor |
+| [second-reads](second-reads.md) | A slow read is asked of the other copy at once, and writes soon go around a dead donor |
 | [two-classes](two-classes.md) | Services' packets are marked, and nodes see whether that works |
 | [streams](streams.md) | One request reads many messages ahead |
 | [compression](compression.md) | Short pages on the network, with no change to the store |
