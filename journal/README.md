@@ -39,6 +39,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [nudges](nudges.md) | An unmodified thread spins in a signal handler instead of sleeping |
 | [services-tail](services-tail.md) | Evictors offer their cores, services preempt batch work, and what is left of the tail |
 | [miss-timeline](miss-timeline.md) | Where a miss's time goes on a full host |
+| [threads-without-a-core](threads-without-a-core.md) | Why no nudge by io_uring, longer spin or key in the program, and moving a waiting thread to an idle core |
 | [where-a-miss-waits](where-a-miss-waits.md) | Computing, sending and waiting, in the typical miss and in the slowest misses and queries |
 | [lost-cores](lost-cores.md) | A stand-in for a donor's readers, a poller that never rests, and keeping cores awake |
 | [hint-batches](hint-batches.md) | A batch of hints is spread over both copies and several pollers |

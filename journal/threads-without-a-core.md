@@ -86,13 +86,17 @@ In the product a poller moves a thread that is late in taking its answer. By the
 
 Those moves were too eager: most only spared a thread the end of another service's query. So the product waits 250 µs, by when a thread with a core has always left its spin.
 
-### What keeps a move unseen
+### Why it is not the default
+
+We thought that a move could be hidden, and it was the default at first. An independent check then had one thread keep setting another's affinity while a third displaced it.
+Of 57,536 changes, 221 were undone, and 214 readings showed a mask that nobody had set. Linux has no atomic exchange of an affinity, and diverting libc's call would miss `taskset` and Go.
+So a run must ask for it, with `--wait move`. These measures hide the rest:
 
 | Danger | What we do |
 |---|---|
 | The program reads its affinity, or starts a thread, while it has only one core | The daemon first swaps the answer for a mark, and the thread stays in the handler while that is there. So a thread that computes is never moved |
 | The daemon dies in between | The affinity is in the channel, and the next daemon puts it back. The thread waits 100 ms at most |
-| Someone sets the affinity meanwhile | The daemon looks before each of its own calls. Linux has no atomic exchange, so a change in the microsecond after a look is lost |
+| Someone sets the affinity meanwhile | The daemon looks before it narrows the mask, and before it gives it back. That only shortens the race |
 | The kernel remembers the mask, and the thread no longer follows a cpuset that grows | The daemon asks for every core, and for the old mask only if that gives more |
 | The call blocks, because the thread is running on a vCPU that the hypervisor has taken | A thread that some core is running is left alone |
 

@@ -35,7 +35,8 @@ inline constexpr size_t kMostDescriptors = 3 + kStripes;  // With one message.
 
 enum class Class : uint32_t { unstated, latency, batch };
 enum class Heap : uint8_t { far, local };
-enum class Wait : uint8_t { by_class, spin, sleep };    // For a page. The latency class spins.
+// For a page. The latency class spins. A thread that may move spins too: see MovedThread.
+enum class Wait : uint8_t { by_class, spin, sleep, move };
 enum class Commit : uint64_t { unstated, map, touch };  // When memory gets its room on donors.
 // A run that started without it has not loaded the code, and so cannot turn it on.
 enum class LookAhead : uint64_t { absent, on, off };

@@ -254,10 +254,13 @@ struct Nudges {
 
 // A nudged thread may lose its core, and Linux can leave it waiting for milliseconds beside
 // idle ones. The daemon then confines it to one of those, and at once gives it back its affinity. Its answer
-// is kBeingMoved meanwhile, which keeps it in the handler. By the daemon, for its successor.
+// is kBeingMoved meanwhile, which keeps it in the handler.
 struct MovedThread {
+  static constexpr uint32_t kRestoring = ~0U;
+
+  std::atomic<bool> wanted;    // By the process. The rest is by the daemon, for its successor.
   std::atomic<uint32_t> slot;  // Plus one. Set after the rest.
-  uint32_t core;
+  std::atomic<uint32_t> core;  // Or kRestoring.
   std::array<uint64_t, 16> allowed;
 };
 

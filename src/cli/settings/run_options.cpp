@@ -39,7 +39,11 @@ Options run_options() {
                 "Take donors' room when memory is mapped, or when it is written (default: the host's)"),
       choice_of("heap", "far|local", "With local, only what the program gets from libfarfence is far", "far"),
       choice_of("attach", "late|at-once", "With late, a process is not paged while it is small", "late"),
-      choice_of("wait", "spin|sleep", "How a thread waits for a page (default: the latency class spins)"),
+      // With move, the query p99 falls by up to two thirds where other work takes cores for milliseconds. It
+      // is no default because it can undo a change of a thread's affinity. Choose it on such a host, for a
+      // service whose threads nobody pins: journal/threads-without-a-core.md.
+      choice_of("wait", "spin|sleep|move",
+                "How a thread waits for a page (default: the latency class spins)"),
       // It makes queries that miss many times much quicker. It is off because its wrong guesses leak, as in
       // Spectre, where a process sandboxes foreign code. Turn it on for other services whose threads wait for
       // page after page: journal/look-ahead.md.
@@ -71,13 +75,17 @@ Result<channel::RunSpec> spec_from(const Settings& settings, const std::string& 
   if (settings.has("copies")) spec.copies = std::stoul(settings.get("copies"));
   if (settings.has("commit"))
     spec.commit = settings.get("commit") == "touch" ? channel::Commit::touch : channel::Commit::map;
-  if (settings.has("wait"))
-    spec.wait = settings.get("wait") == "spin" ? channel::Wait::spin : channel::Wait::sleep;
+  if (settings.has("wait")) {
+    const std::string wait = settings.get("wait");
+    spec.wait = wait == "spin"   ? channel::Wait::spin
+                : wait == "move" ? channel::Wait::move
+                                 : channel::Wait::sleep;
+  }
   if (settings.flag("look-ahead")) {
     if (spec.wait == channel::Wait::sleep || settings.get("heap") == "local")
       return fail("--look-ahead goes with neither --wait sleep nor --heap local");
     spec.look_ahead = channel::LookAhead::on;
-    spec.wait = channel::Wait::spin;
+    if (spec.wait == channel::Wait::by_class) spec.wait = channel::Wait::spin;
   }
   if (settings.get("heap") == "local") {
     spec.heap = channel::Heap::local;

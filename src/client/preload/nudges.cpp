@@ -29,7 +29,7 @@ bool are_nudges_fatal() { return is_any_fatal({SYS_rt_sigreturn, SYS_sigaltstack
 bool is_to_spin(const Attachment& attachment) {
   const channel::RunSpec& spec = attachment.invitation.hello.spec;
   const bool spins =
-      spec.wait == channel::Wait::by_class ? spec.is_latency_class() : spec.wait == channel::Wait::spin;
+      spec.wait == channel::Wait::by_class ? spec.is_latency_class() : spec.wait != channel::Wait::sleep;
   return spins && !are_nudges_fatal() && attachment.is_own_process();
 }
 
@@ -123,6 +123,7 @@ void offer_thread_for_nudges(const Attachment& attachment) {
   channel::Channel& channel = attachment.host.evictor.channel();
   const auto tid = static_cast<int>(sys(SYS_gettid));
   stacks_owner = tid;
+  if (attachment.invitation.hello.spec.wait == channel::Wait::move) channel.more_nudges.moved.wanted = true;
   if (give_thread_a_signal_stack() && channel.nudged_thread(own_slot) != tid) take_slot(channel, tid);
 }
 

@@ -208,7 +208,7 @@ TEST_F(Nudged, ManyThreadsTakeTurns) {
   finished.count_down();
 }
 
-// The other thread keeps taking this one's core, so the daemon moves it whenever a core is idle.
+// The other thread keeps taking this one's core. Under `--wait move` the daemon moves it, if a core is idle.
 TEST_F(Nudged, TheAffinityNeverSeemsToChange) {
   cpu_set_t allowed{};
   must(sched_getaffinity(0, sizeof allowed, &allowed));

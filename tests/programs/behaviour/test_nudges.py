@@ -28,9 +28,13 @@ def counters(cluster):
     return sum("perf_event" in target for target in read_unless_gone(descriptors, os.readlink))
 
 
-def repeat(cluster, case):
+def misses(cluster):
+    return sum(partition["misses"] for partition in cluster.status()["hosts"][0]["partitions"])
+
+
+def repeat(cluster, case, wait="spin"):
     return cluster.start([PROGRAM, f"--gtest_filter=Nudged.{case}", "--gtest_repeat=-1", "--gtest_brief=1",
-                          "--gtest_break_on_failure"], limit=QUOTA, wait="spin")
+                          "--gtest_break_on_failure"], limit=QUOTA, wait=wait)
 
 
 def test_every_thread_that_misses_often_gets_a_counter_however_many_came_before(cluster):
@@ -38,6 +42,25 @@ def test_every_thread_that_misses_often_gets_a_counter_however_many_came_before(
     program = repeat(cluster, "ManyThreadsTakeTurns")
     wait_until(lambda: counters(cluster) > 32, timeout=120)  # The most that are polled.
     assert program.poll() is None
+    program.kill()
+
+
+def test_a_thread_that_may_be_moved_never_sees_it(cluster, tmp_path):
+    assert_passed(run_cases("Nudged.TheAffinityNeverSeemsToChange", tmp_path, cluster.prefix(limit=QUOTA, wait="move"),
+                            QUOTA_BYTES=str(QUOTA)))
+
+
+@pytest.mark.parametrize("wait", ["spin", "move"])
+def test_the_daemon_watches_cores_only_for_a_run_that_asks_to_be_moved(cluster, wait):
+    def rings():
+        return Path(f"/proc/{cluster.pid('host0')}/maps").read_text().count("perf_event")
+
+    wait_until(lambda: rings() == 0)
+    program = repeat(cluster, "NoCallIsInterrupted", wait)
+    wait_until(lambda: counters(cluster) == 1)
+    before = misses(cluster)
+    wait_until(lambda: misses(cluster) > before + 1000)
+    wait_until(lambda: (rings() > 1) == (wait == "move"))
     program.kill()
 
 
@@ -50,12 +73,8 @@ def test_a_counter_lasts_no_longer_than_its_process_and_outwaits_a_paused_daemon
         wait_until(lambda: process_state(program.pid) in "SD")
     finally:
         cluster.resume("host0")
-
-    def misses():
-        return sum(partition["misses"] for partition in cluster.status()["hosts"][0]["partitions"])
-
-    before = misses()
-    wait_until(lambda: misses() > before + 1000)
+    before = misses(cluster)
+    wait_until(lambda: misses(cluster) > before + 1000)
     assert program.poll() is None
     program.kill()
     wait_until(lambda: counters(cluster) == 0)

@@ -139,8 +139,8 @@ void Nudges::read_fault(Seat& seat, std::vector<Fault>& faults, Instant now) {
 }
 
 bool Nudges::is_late(const Seat& seat) const {
-  const bool awaits_page = channel::Nudges::page_in(channel_.nudge_answer(seat.slot)) < kArenaPages;
-  return awaits_page && clock_now() >= seat.late_from.load();
+  return mover_.is_ready() && channel::Nudges::page_in(channel_.nudge_answer(seat.slot)) < kArenaPages &&
+         clock_now() >= seat.late_from.load();
 }
 
 // Each further attempt waits twice as long.

@@ -42,7 +42,7 @@ void restore_affinity(int tid, const cpu_set_t& cores) {
 }  // namespace
 
 void ThreadMover::prepare() {
-  if (!channel_.ends.both_have(channel::kMoreNudges)) return;
+  if (!channel_.more_nudges.moved.wanted) return;
   auto cores = CoreWatch::shared();
   if (!cores) {
     static std::once_flag told;
@@ -52,6 +52,7 @@ void ThreadMover::prepare() {
   }
   const std::lock_guard lock(mutex_);
   cores_ = std::move(*cores);
+  is_ready_ = true;
 }
 
 void ThreadMover::move_to_idle_core(const Waiter& waiter) {
@@ -69,7 +70,7 @@ void ThreadMover::move_to_idle_core(const Waiter& waiter) {
       has_affinity(waiter.tid, allowed)) {
     set_affinity(waiter.tid, only_core(*core));
   }
-  finish(waiter.slot, waiter.tid, *core, allowed);
+  finish(waiter.slot, waiter.tid, allowed);
 }
 
 void ThreadMover::finish_any_move(int pid) {
@@ -78,15 +79,20 @@ void ThreadMover::finish_any_move(int pid) {
   if (!lock || moved.slot == 0) return;
   const uint32_t slot = (moved.slot - 1) % channel_.nudge_slots_used();
   const int tid = outer_tid(pid, channel_.nudged_thread(slot));
-  finish(slot, is_thread_of(pid, tid) ? tid : -1, moved.core, std::bit_cast<cpu_set_t>(moved.allowed));
+  finish(slot, is_thread_of(pid, tid) ? tid : -1, std::bit_cast<cpu_set_t>(moved.allowed));
 }
 
 // Someone else may have given the thread another affinity meanwhile.
-void ThreadMover::finish(uint32_t slot, int tid, uint32_t core, const cpu_set_t& allowed) {
-  if (has_affinity(tid, only_core(core))) restore_affinity(tid, allowed);
+void ThreadMover::finish(uint32_t slot, int tid, const cpu_set_t& allowed) {
+  channel::MovedThread& moved = channel_.more_nudges.moved;
+  if (const uint32_t core = moved.core;
+      core == channel::MovedThread::kRestoring || has_affinity(tid, only_core(core))) {
+    moved.core = channel::MovedThread::kRestoring;
+    restore_affinity(tid, allowed);
+  }
   uint32_t answer = channel::kBeingMoved;
   channel_.nudge_answer(slot).compare_exchange_strong(answer, channel::kNothingToAwait);
-  channel_.more_nudges.moved.slot = 0;
+  moved.slot = 0;
 }
 
 }  // namespace farfence::host

@@ -20,17 +20,19 @@ class ThreadMover {
 
   explicit ThreadMover(channel::Channel& channel) : channel_(channel) {}
 
-  // No thread is moved until this has been called. It can block.
+  // Does nothing unless the process wants moves. It can block.
   void prepare();
+  [[nodiscard]] bool is_ready() const { return is_ready_; }
   // Does nothing if the thread has a core, or none is idle.
   void move_to_idle_core(const Waiter& waiter);
   // An earlier daemon may have ended in the middle of a move.
   void finish_any_move(int pid);
 
  private:
-  void finish(uint32_t slot, int tid, uint32_t core, const cpu_set_t& allowed);
+  void finish(uint32_t slot, int tid, const cpu_set_t& allowed);
 
   channel::Channel& channel_;
+  std::atomic<bool> is_ready_ = false;
   std::mutex mutex_;  // No poller waits for it.
   std::shared_ptr<CoreWatch> cores_;
 };

@@ -15,7 +15,6 @@ constexpr uint32_t kSlot = 7;
 class ThreadMoverTest : public testing::Test {
  protected:
   void SetUp() override {
-    channel_.ends.daemon = channel_.ends.library = channel::kFeatures;
     channel_.nudged_thread(kSlot) = tid_;
     for (uint32_t core = 0; core < CPU_SETSIZE; ++core) {
       if (CPU_ISSET(core, &allowed_)) cores_.push_back(core);
@@ -71,6 +70,15 @@ TEST_F(ThreadMoverTest, TheNextDaemonGivesAThreadItsAffinityBackAndLetsItGo) {
     EXPECT_EQ(channel_.nudge_answer(kSlot), channel::kNothingToAwait);
     EXPECT_EQ(channel_.more_nudges.moved.slot, 0);
   }
+}
+
+TEST_F(ThreadMoverTest, ItAlsoFinishesGivingItBack) {
+  const cpu_set_t pinned = set_of({cores_[0], cores_[1]});
+  leave_move_unfinished(pinned);
+  channel_.more_nudges.moved.core = channel::MovedThread::kRestoring;
+  confine(allowed_);
+  mover_.finish_any_move(getpid());
+  EXPECT_TRUE(has_affinity(pinned));
 }
 
 TEST_F(ThreadMoverTest, AnAffinityThatWasSetDuringTheMoveStays) {
