@@ -1,4 +1,4 @@
-"""For tests of threads that spin. A job's do so only if the host daemon sees a core to spare."""
+"""For tests of threads that spin. Whether they do depends on how busy the host daemon finds the machine."""
 
 import os
 import threading
@@ -10,10 +10,10 @@ from local_cluster import FARFENCE, Cluster, execute, flags
 class PollingCluster(Cluster):
     """Its daemons have a /proc/stat of their own, in which every core is idle, however busy the machine is."""
 
-    def __init__(self, **options):
+    def __init__(self, host_options=(), **options):
         self._closing = threading.Event()
         self._clock = threading.Thread(target=self._keep_idling, daemon=True)
-        super().__init__(host_option="polling-cores=1", **options)
+        super().__init__(host_option=["polling-cores=1", *host_options], **options)
 
     def up(self, **options):
         stat = self.dir / "stat"

@@ -67,7 +67,7 @@ def test_cores_are_kept_awake_only_while_a_service_misses(make_cluster):
         pytest.skip("needs 4 cores")
     os.sched_setaffinity(0, cpus[:4])
     try:
-        cluster = make_cluster(host_option="keep-cores-awake=true")
+        cluster = make_cluster(PollingCluster, host_options=["keep-cores-awake=true"])
     finally:
         os.sched_setaffinity(0, cpus)
 

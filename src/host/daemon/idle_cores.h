@@ -3,6 +3,7 @@
 #include <sched.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <fstream>
 #include <map>
@@ -31,14 +32,22 @@ class IdleCores {
       const uint64_t before = std::exchange(ticks_by_cpu_[cpu], idle);
       if (CPU_ISSET(cpu, &usable)) ticks += idle - before;
     }
+    while (!line.starts_with("procs_running") && std::getline(stat, line)) continue;
+    std::string name;
+    std::istringstream(line) >> name >> runnable_;
     const auto idle = static_cast<double>(static_cast<int64_t>(ticks));
     return idle / static_cast<double>(sysconf(_SC_CLK_TCK)) /
            to_seconds(now - std::exchange(measured_at_, now));
   }
 
   [[nodiscard]] Instant measured_at() const { return measured_at_; }
+  // Of the whole machine, at that moment.
+  [[nodiscard]] double runnable_for_each_core() const {
+    return runnable_ / std::max<double>(ticks_by_cpu_.size(), 1);
+  }
 
  private:
+  double runnable_ = 0;                        // Threads.
   std::map<unsigned, uint64_t> ticks_by_cpu_;  // Apart, since the usable ones can change.
   Instant measured_at_{};
 };

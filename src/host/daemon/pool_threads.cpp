@@ -102,7 +102,8 @@ class PoolThreads::Thread final : public Worker {
       }
       idle_since = std::min(idle_since, now);
       spinner.spin_for(1s, now);
-      const Pool::Rest rest = pool_.rest(*this, spinner.spinning(now) && owner_.has_spare_core_);
+      const Pool::Rest rest =
+          pool_.rest(*this, spinner.spinning(now) && owner_.has_spare_core_, owner_.is_overloaded_);
       if (rest.retire) return;
       if (rest.sleep) {
         sleep(step.limit(rest.until), rest.listen);
@@ -189,14 +190,16 @@ unsigned PoolThreads::polling() {
 }
 
 // The daemon outweighs programs, so a worker that spins on a core keeps them from it, however often it
-// yields.
+// yields. With few threads for each core, Linux moves them away from it. With many, services wait behind it.
 void PoolThreads::look_for_spare_cores(Instant now) {
   constexpr Duration kEvery = 100ms;
   constexpr double kLeastIdle = 0.25;
+  constexpr double kMostRunnableForEachCore = 3;
   if (now - idle_cores_.measured_at() < kEvery || (has_spare_core_ && polling() == 0)) return;
   const double kept_awake =
       to_seconds(awake_cores_.take_time_spent()) / to_seconds(now - idle_cores_.measured_at());
   has_spare_core_ = idle_cores_.measure(now) + kept_awake >= (has_spare_core_ ? kLeastIdle : 1 + kLeastIdle);
+  is_overloaded_ = idle_cores_.runnable_for_each_core() > kMostRunnableForEachCore;
 }
 
 void PoolThreads::stand_by(const std::stop_token& stop) {

@@ -59,6 +59,7 @@ class PoolThreads {
   AwakeCores awake_cores_;
   IdleCores idle_cores_;
   alignas(64) std::atomic<bool> has_spare_core_ = true;
+  std::atomic<bool> is_overloaded_ = false;
   std::deque<Signals> signals_;  // By job.
   Pools pools_;
   std::list<Thread> threads_;

@@ -236,13 +236,14 @@ void Pool::follow_load_unless_locked(Instant now) {
   if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) follow_load(now, rings);
 }
 
-Pool::Rest Pool::rest(Worker& worker, bool may_spin) {
+Pool::Rest Pool::rest(Worker& worker, bool may_spin, bool is_overloaded) {
   const Instant now = system_.now();
   follow_load_unless_locked(now);
   // A worker that goes on polling or lingering needs no lock.
   const auto polls = [&] {
     const bool no_other_polls = roster_.polling() == (worker.polling_ ? 1 : 0);
-    return worker.on_duty_ && worth_polling_ && (may_spin || (settings_.keeps_a_poller && no_other_polls));
+    return worker.on_duty_ && worth_polling_ &&
+           (may_spin || (settings_.keeps_a_poller && no_other_polls && !is_overloaded));
   };
   if (polls() && worker.polling_) return {};
   const bool lingers = may_spin && worker.on_duty_ && now - worker.worked_at_ < settings_.linger;

@@ -32,7 +32,7 @@ class Pool {
     Duration patience{};                         // With a worker that is not seen.
     Duration linger{};                           // How long a worker on duty stays awake after its last work.
     double polls_from = INFINITY;  // With this many visits a second, it stays awake all the time.
-    bool keeps_a_poller = false;   // One does so even if other threads want its core.
+    bool keeps_a_poller = false;   // One does so with no core to spare, unless the machine is overloaded.
   };
 
   struct Signal {
@@ -66,7 +66,7 @@ class Pool {
 
   // The worker's own thread calls these two. A step makes one visit, and is false if there was none to make.
   bool step(Worker& worker);
-  Rest rest(Worker& worker, bool may_spin);
+  Rest rest(Worker& worker, bool may_spin, bool is_overloaded = false);
 
   // Relieves the workers that are held up. Those on duty do so too, but they may all be held up.
   void supervise(Instant now);

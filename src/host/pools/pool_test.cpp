@@ -269,6 +269,12 @@ TEST_F(PollingPool, OnePollsWithNoCoreToSpareForAsLongAsMissesGoOn) {
   EXPECT_EQ(pool.polling(), 0U);
 }
 
+TEST_F(PollingPool, NonePollsOnAnOverloadedMachine) {
+  for (FakeWorker* worker : {&first, &second}) pool.rest(*worker, false, /*is_overloaded=*/true);
+  EXPECT_EQ(pool.polling(), 0U);
+  EXPECT_FALSE(service.watched());
+}
+
 TEST_F(PollingPool, AWatchedProcessGetsOneTurnWhenItIsDue) {
   const auto reply_and_want = [&](Instant turn_at) {
     service.wants_turn_at = turn_at;
