@@ -7,7 +7,7 @@ Rivals took turns within one run. A cell is the median query in µs, which inclu
 
 ## The design
 
-- A worker takes up to 64 hints at once, where it took 15. Each donor gets as few messages as can hold its pages, and those are equally long.
+- A worker takes up to 24 hints at once, where it took 15. Each donor gets as few messages as can hold its pages, and those are equally long.
 - A page is asked of whichever copy has the shorter message, but a further donor is worth asking only once a message has four pages.
 - Batches of 12 and 24 pages keep a second and a third poller on duty, however light the load is. They map the replies side by side.
 - The other copy is asked that much later for each page that is ahead in the batch.
@@ -23,6 +23,9 @@ Rivals took turns within one run. A cell is the median query in µs, which inclu
 
 So the gain is an eighth at 16 pages, and nothing elsewhere. Free workers already took replies from a busy one's socket, and the load of large batches already kept two or three on duty.
 With one poller only, and 1,000 batches of 64 a second, it was 775-904 µs against 1,332.
+
+Those rows took 64 at once. A quiet guest of 32 Zen 3 vCPUs, with Linux 6.18, gave the same picture before and after: 66 and 68, 164 and 156, and 406 and 419.
+But without a pause 64 pages took 310 µs against 273, since one worker then sent every request. So a worker now takes 24. That number was not timed itself, but 20 had been as quick as 15.
 
 ## Why 4 µs is out of reach
 

@@ -46,9 +46,9 @@ bool PlainFaults::try_plain(const Fault& fault, Errands& errands, Instant now) {
                         errands, now);
 }
 
-// A whole batch, so that each donor gets as few messages as can hold its pages.
+// Enough for one message to each donor. Other workers ask for the rest of a larger batch meanwhile.
 void PlainFaults::take_hints(FaultList& faults) {
-  constexpr uint32_t kMostAtOnce = 64;
+  constexpr uint32_t kMostAtOnce = 24;
   channel::Hints& hints = context_.channel.hints;
   uint32_t read = hints_read_;
   const uint32_t claimed = hints.claimed.load(std::memory_order_acquire);
