@@ -45,10 +45,20 @@ Nobody may take the page from it, since it could then map an old version later.
 
 A service that wakes on a poller's core waits behind it, so one is best. It costs such a host half a core, which batch work gives up.
 
+We first kept it however busy the machine was. At a load of 200-270 on 32 vCPUs, three services then had a query p99 of 8.5 ms against 2.9 without it, nearly all of that behind the poller.
+So it rests while over three threads for each of the machine's cores are runnable. That bound lies between the two cases, and was not tuned or timed. It does not see a crowd that is confined to a few cores of an idle machine.
+
 ## Keeping cores awake
 
-With `keep-cores-awake`, a thread of the idle class spins on each core while services miss. The guest then sees which cores are free, and seldom wakes two services on one.
-On the small guest beside a scan, the query p99 went from 1,453 to 1,038, and the scan from 0.67 to 0.64 GiB/s. It is off by default, since the host then uses all its cores.
+With `keep-cores-awake`, a thread of the idle class spins on each core while services miss. The guest should then see which cores are free, and seldom wake two services on one.
+On the small guest beside a scan, the query p99 went from 1,453 to 1,038. The whole guest did not bear that out, so it is off by default.
+
+| Whole guest, beside scans | Access p99 | Query p50 | Query p99 | Scans, GiB/s |
+|---|--:|--:|--:|--:|
+| **Off;** two runs | 89, 91 | 225, 231 | 944, 920 | 1.23, 1.20 |
+| On | 73, 75 | 194, 203 | 1,007, 1,136 | 0.98, 0.87 |
+| **Off,** `--busy` | 101 | 264 | 3,109 | 0.97 |
+| On, `--busy` | 114 | 282 | 8,133 | 0.72 |
 
 The threads must be the daemon's own. In another session they had as much weight on a core as a bulk worker, which halved the scans.
 

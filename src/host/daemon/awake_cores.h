@@ -15,9 +15,10 @@ namespace farfence::host {
 // Keeps idle cores from halting, with a thread on each that gives way to any other.
 //
 // A guest's scheduler takes a halted core for one that the hypervisor has taken away, so it wakes threads on
-// busy cores instead. On a full host this takes about a quarter off the services' query p99.
-// It is off by default because it burns every idle core while services miss. Turn it on in a
-// virtual machine whose cores are paid for anyway. See journal/lost-cores.md.
+// busy cores instead. On a quiet, full host this takes a sixth off the services' access p99. It is off by
+// default because it burns every idle core, slows scans by a quarter, leaves the query p99 as it was, and
+// on a busy machine more than doubles that. Turn it on in a quiet virtual machine where only the time of
+// single accesses matters. See journal/lost-cores.md.
 class AwakeCores {
  public:
   ~AwakeCores() { change_to(State::ended); }
