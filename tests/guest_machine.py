@@ -43,7 +43,9 @@ START = """export PATH=/usr/sbin:/usr/bin LANG=C.UTF-8 FARFENCE_GUEST_REPORTS=/d
 mount -t proc proc /proc; mount -t sysfs sys /sys; mount -t cgroup2 cgroup /sys/fs/cgroup; mount -t devtmpfs dev /dev
 mkdir /dev/shm; mount -t tmpfs shm /dev/shm; mount -t tmpfs -o mode=755 run /run; ln -s /proc/self/fd /dev/fd
 ip link set lo up
-for module in {modules}; do modprobe --dirname {kernel} $module; done
+for module in {modules}; do
+  modprobe --dirname {kernel} $module || {{ dmesg | tail; busybox poweroff -f -n; }}
+done
 cd {root} && {pytest}
 busybox poweroff -f -n
 """
