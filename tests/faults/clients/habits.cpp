@@ -31,7 +31,7 @@ char await_input() {
 }
 
 void write_for_ever(volatile char* memory) {
-  for (size_t at = 0;; at = (at + 4096) % kFarBytes) memory[at] = 1;
+  for (size_t at = 0;; at = (at + 4096) % kFarBytes) memory[at] = static_cast<char>(memory[at] % 100 + 1);
 }
 
 int listen_for_clones() {

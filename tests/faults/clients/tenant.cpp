@@ -97,6 +97,7 @@ class Heap {
   void touch(size_t page, bool writing) {
     auto& word = *reinterpret_cast<volatile size_t*>(base_ + page * kPageBytes);
     if (writing) word = page + 1;
+    if (writing) (&word)[1] = (&word)[1] + 1;  // An unchanged page would not be written back.
     if (word != page + 1) std::abort();
   }
 
