@@ -72,4 +72,6 @@ A service with 30% writes does not, and a rewriting scan changes every part. A f
 ## What checks it
 
 `tests/faults/repair/test_unchanged_pages.py` counts what is sent, and destroys both donors in turn around a page that was dirty during the first repair. The simulator's programs write what was there in an eighth of their writes,
-and the recorded soak has a process that mostly does. The tests' actor used to write the same word each time, and now changes its page, so that older tests still cause write-backs.
+and the recorded soak has a process that mostly does. Three of the tests' programs used to write the same word each time. They now change their pages, so that older tests still cause write-backs.
+
+With the voiding of notes taken out, 4 of 40 seeds of the simulator broke a promise. The fault test at first passed all the same, because its own read had the new copy mended. It now fails.
