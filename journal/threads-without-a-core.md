@@ -84,7 +84,8 @@ In the product a poller moves a thread that is late in taking its answer. By the
 | 80 µs, and services have a slice of 100 µs | | 1,032 and 2,140; 866 and 1,253 | 2,281 and 5,005; 2,047 and 2,506 |
 | The scratch thread, which also moves a thread that computes | | 987 and 1,772; 937 and 1,138 | 1,220 and 4,600; 1,341 and 1,793 |
 
-Those moves were too eager: most only spared a thread the end of another service's query. So the product waits 250 µs, by when a thread with a core has always left its spin.
+Those moves were too eager: most only spared a thread the end of another service's query. So the product waits 250 µs, by when a thread with a core has left its spin.
+**That value is reasoned, and has not been timed on a whole machine.** On 12 overloaded cores none was idle, 0.1% of faults were moved, and nothing changed.
 
 ### Why it is not the default
 
@@ -108,3 +109,17 @@ A process had 32 counters, since a poller reads each in every round, and 1,024 s
 Pollers still read only 32. Any other thread reports its fault from the handler, some 20 µs later, and its counter then takes the place of the one that has been polled for longest.
 
 Go's threads and the JVM's collectors were offered all along. But nine in ten of the JVM's sleeping faults came while [eviction kept flushing](crowds.md) and over eight threads missed, when a whole process sleeps.
+
+We tried `bench service java --size 64M --local 0.5` with no limit on spinning crowds. The results disagree, and sixteen writers [gain from that limit](pauses.md), so it stays.
+
+| With the limit, and without | Thousand queries a second | A collection, s | Faults nudged, thousands |
+|---|---|---|---|
+| The idle guest, one pair | 22 and 35 | 0.98 and 0.44 | 31 and 138 |
+| 12 cores of a busy guest | 28 and 22; 25 and 16 | 6.0 and 4.4; 3.3 and 4.4 | 24 and 167; 26 and 170 |
+
+## What is left
+
+- Time `--wait move` at 250 µs, quiet and busy. A kill of the daemon in mid-move has only a unit test.
+- Repeat the JVM's pair on an idle guest, beside memcached and sixteen writers, and try Go.
+- Two services on one core each spin while the other could run. Yielding only to each other was not tried.
+- A nudged miss takes about 45 µs at best here, and one query in a hundred has five or six. So twice native needs fewer waits in a row, as from [looking ahead](../docs/look-ahead.md), and not only a core.
