@@ -1,12 +1,19 @@
 // A correct program whose wrong path reads memory that must not be read: misleading KIND.
 // It prints a line once that is so, and goes on until its input ends.
 #include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <linux/userfaultfd.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
+#include <atomic>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
@@ -14,7 +21,6 @@
 #include <map>
 #include <thread>
 
-#include "client/os/seccomp.h"
 #include "support/inline_call.h"
 #include "support/memory.h"
 
@@ -32,11 +38,11 @@ std::atomic<bool> is_filter_due;
 
 // A look does not know an absent word, and so guesses at the branch.
 [[gnu::noipa]] uint64_t gather(uint64_t wanted, const volatile std::byte* bait, uint64_t dice) {
-  uint64_t sum = 0;
+  volatile uint64_t sum = 0;  // So that each look needs the stack.
   for (int turn = 0; turn < 500; ++turn) {
     dice = (dice * 6364136223846793005) + 1442695040888963407;
     if (table[(dice >> 33) % kTableWords] == wanted)
-      sum += 1 + static_cast<uint64_t>(bait[(dice >> 20) % kBaitBytes]);
+      sum = sum + 1 + static_cast<uint64_t>(bait[(dice >> 20) % kBaitBytes]);
   }
   return sum;
 }
@@ -152,12 +158,15 @@ void move_away(Bytes bait) {
 }
 
 void forbid_the_kernels_copies(Bytes /*bait*/) {
-  using namespace farfence::client;
   usleep(1000);
   if (!is_filter_due.exchange(false)) return;
-  SeccompProgram filter(SECCOMP_RET_ALLOW);
-  filter.add(SYS_process_vm_readv, SECCOMP_RET_KILL_PROCESS, {});
-  must(filter.install(SECCOMP_RET_ALLOW, SECCOMP_FILTER_FLAG_TSYNC));
+  std::array<sock_filter, 4> rules{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_readv, 0, 1),
+                                    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
+                                    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  const sock_fprog filter{rules.size(), rules.data()};
+  must(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
+  if (syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &filter) != 0) abort();
   puts("filtered");
   fflush(stdout);
 }
