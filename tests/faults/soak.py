@@ -49,6 +49,8 @@ def start_recorders(rig):
         rig.recorder("holding", host=1, roles="ooi", size=4 * MiB, limit=MiB, run_class="latency"),
         rig.recorder("spinning", host=1, plain=True, roles="rwf", size=4 * MiB, limit=MiB, run_class="latency",
                      wait="move"),
+        rig.recorder("looking", host=1, plain=True, roles="rvx", size=4 * MiB, limit=2 * MiB, run_class="latency",
+                     commit="touch", look_ahead=True),
         allocating,
         rig.recorder("steady", host=1, roles="rws", size=16 * MiB, reserve=2 * MiB),
         rig.recorder("sealing", host=1, plain=True, roles="mmx", size=MiB, limit=3 * MiB),

@@ -7,12 +7,16 @@
 namespace farfence::client::look {
 namespace {
 
-// With no node to move it to, this call says where the page is.
-bool is_in_page_table(uintptr_t page) {
-  int node = -1;
-  return raw_system_call(SYS_move_pages, {0, 1, reinterpret_cast<uintptr_t>(&page), 0,
-                                          reinterpret_cast<uintptr_t>(&node), 0}) == 0 &&
-         node >= 0;
+// Up to the first that is not. With no nodes to move them to, this call says where each page is.
+template <size_t kCount>
+size_t count_in_page_table(uintptr_t first) {
+  std::array<uintptr_t, kCount> pages;
+  std::array<int, kCount> nodes;
+  for (size_t i = 0; i < kCount; ++i) pages[i] = first + bytes_of(i);
+  if (raw_system_call(SYS_move_pages, {0, kCount, reinterpret_cast<uintptr_t>(pages.data()), 0,
+                                       reinterpret_cast<uintptr_t>(nodes.data()), 0}) != 0)
+    return 0;
+  return std::ranges::find_if(nodes, [](int node) { return node < 0; }) - nodes.begin();
 }
 
 // Returns how many bytes it has copied. It names this thread, since the process's first may have ended.
@@ -29,17 +33,16 @@ long have_kernel_copy(uintptr_t address, std::span<std::byte> room) {
 void LocalCopies::begin_look(uintptr_t stack) {
   constexpr size_t kRedZoneBytes = 128;
   ++look_;
-  stack_ = page_start(stack - kRedZoneBytes);
+  // A far stack is read directly, and no copy may reach its neighbours, which the look has not listed.
+  stack_ = stack - kWindowAddress < kWindowBytes ? 0 : page_start(stack - kRedZoneBytes);
   stack_bytes_ = -1;
 }
 
-// The stack's pages were lately in the page table, which saves asking again.
 const std::byte* LocalCopies::find(uintptr_t page) {
   const size_t offset = page - stack_;
   if (offset >= top_of_stack_.size()) return find_recent(page);
   if (stack_bytes_ < 0) {
-    size_t bytes = 0;
-    while (bytes < top_of_stack_.size() && find_recent(stack_ + bytes) != nullptr) bytes += kPageBytes;
+    const size_t bytes = bytes_of(count_in_page_table<2>(stack_));
     stack_bytes_ = have_kernel_copy(stack_, std::span(top_of_stack_).first(bytes));
   }
   return std::cmp_less(offset, stack_bytes_) ? &top_of_stack_[offset] : find_recent(page);
@@ -63,7 +66,8 @@ const std::byte* LocalCopies::find_recent(uintptr_t page) {
 void LocalCopies::renew(Copy& copy) {
   constexpr uint32_t kLeastTrust = 32;
   constexpr uint32_t kMostTrust = 4096;
-  const bool is_readable = is_in_page_table(copy.page) && have_kernel_copy(copy.page, arrival_) != 0;
+  const bool is_readable =
+      count_in_page_table<1>(copy.page) != 0 && have_kernel_copy(copy.page, arrival_) != 0;
   const bool has_changed = is_readable != copy.is_readable || (is_readable && arrival_ != contents_of(copy));
   if (is_readable && has_changed) contents_of(copy) = arrival_;
   copy.is_readable = is_readable;

@@ -52,10 +52,23 @@ bool has_input_ended() {
   return poll(&input, 1, 0) > 0;
 }
 
+void forbid_the_kernels_copies() {
+  std::array<sock_filter, 4> rules{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_readv, 0, 1),
+                                    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
+                                    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  const sock_fprog filter{rules.size(), rules.data()};
+  must(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
+  must(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter));
+  puts("filtered");
+  fflush(stdout);
+}
+
 // The branch goes both ways, but to the bait only by a guess.
 void mislead() {
   static const std::array<std::byte, kBaitBytes> harmless{};
   for (uint64_t round = gettid() * 1'000'000L; !has_input_ended(); round += 2) {
+    if (is_filter_due.exchange(false)) forbid_the_kernels_copies();
     if (gather(kEveryWord, harmless.data(), round) != 500 || gather(0, present_bait, round + 1) != 0) abort();
   }
 }
@@ -157,20 +170,6 @@ void move_away(Bytes bait) {
       mremap(bait.data(), bait.size(), bait.size(), MREMAP_MAYMOVE | MREMAP_FIXED, elsewhere.data())));
 }
 
-void forbid_the_kernels_copies(Bytes /*bait*/) {
-  usleep(1000);
-  if (!is_filter_due.exchange(false)) return;
-  std::array<sock_filter, 4> rules{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-                                    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_readv, 0, 1),
-                                    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
-                                    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
-  const sock_fprog filter{rules.size(), rules.data()};
-  must(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
-  if (syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &filter) != 0) abort();
-  puts("filtered");
-  fflush(stdout);
-}
-
 // The child has none of the threads that were looking, and must not wait for them.
 void fork_and_unmap(Bytes bait) {
   if (must(fork()) == 0) {
@@ -192,7 +191,6 @@ const std::map<std::string, std::function<Trap()>> kTraps{
     {"far_replaced", [] { return Trap{far_bait(), put_empty_file_over}; }},
     {"far_unmapped", [] { return Trap{far_bait(), unmap_again}; }},
     {"far_moved", [] { return Trap{far_bait(), move_away}; }},
-    {"filtered", [] { return Trap{far_bait(), forbid_the_kernels_copies}; }},
     {"forking", [] { return Trap{far_bait(), fork_and_unmap}; }},
 };
 

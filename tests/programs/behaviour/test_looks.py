@@ -59,7 +59,7 @@ def test_a_wrong_path_harms_nothing(cluster, kind):
 
 
 def test_looks_end_before_a_filter_forbids_their_calls(cluster):
-    program = start(cluster, "filtered", "filtered", look_ahead=True)
+    program = start(cluster, "none", "filtered", look_ahead=True)
     await_more(cluster, program, "filtered", "made", 1000)
     program.send_signal(signal.SIGUSR1)
     assert program.stdout.readline() == "filtered\n"
