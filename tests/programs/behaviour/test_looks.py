@@ -10,11 +10,13 @@ import pytest
 from local_cluster import BUILD, execute, wait_until
 from machines import LINUX_6_12
 from polling_cluster import PollingCluster
-from test_cases import QUOTA, assert_passed, list_cases, run_cases
+from test_cases import MARKS, QUOTA, assert_passed, list_cases, run_cases
 
 MISLEADING = BUILD / "tests/programs/misleading"
 # With LOOKS_CASES="*" it runs them all.
 CASES = os.environ.get("LOOKS_CASES", "Nudged.*:Race.*:OwnSigsysHandler.*:Sandbox.*:Threads.*/moving")
+# The first may stop the program. Under the second's filter any run that spins dies at an inline call.
+LEFT_OUT = "*OrStopsLoudly*:Sandbox.MemoryCallsGoOnUnderAFilterOnSigaction"
 
 
 @pytest.fixture(scope="module")
@@ -107,6 +109,7 @@ def test_a_run_inside_another_has_one_library(cluster):
     assert refused.returncode == 125 and "only if that one does" in refused.stderr
 
 
-@pytest.mark.parametrize("case", list_cases(CASES))
+@pytest.mark.parametrize("case", [pytest.param(case, marks=MARKS.get(case, ()))
+                                  for case in list_cases(f"{CASES}-{LEFT_OUT}")])
 def test_case(case, cluster, tmp_path):
     assert_passed(run_cases(case, tmp_path, cluster.prefix(limit=QUOTA, look_ahead=True), QUOTA_BYTES=str(QUOTA)))
