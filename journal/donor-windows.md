@@ -42,6 +42,8 @@ The model's scans had not used the window for reads before, so a part of either 
 
 ## What was not done
 
+Of four bugs that this was to close, only [the round trip](bugs/round-trip-is-never-learnt.md) is. The tests of [a late donor](bugs/late-donor-closes-the-window.md), [filling hosts](bugs/filling-hosts-wait-for-frames.md) and [a cold start](bugs/cold-start-makes-single-copies.md) still fail now and then on overloaded cores.
+
 The plan was to replace `RateFinder`, `LossLimit` and most of the trials too, and so delete 900 lines. They all remain.
 
 We tried the windows without any finding of rates, in that cold start, with one seed.

@@ -56,6 +56,7 @@ So they have their own account, for the whole host: one for every six reads, and
 
 A donor that has promptly answered a later read has no queue, so a repeat to it is under no limit once the read is 4 ms old. At first only the donor that was last asked counted.
 But that one is suspected, and gets no new reads. Behind the policer the longest access then took 537, 436 and 141 ms, against 542, 539 and 513 before.
+With any copy's donor it took 212, 168, 578 and 583 ms, on far busier cores. So the long wait is rarer, and **not gone**. We suspect spells in which every thread waits, so that no later read is asked.
 
 ## Writes beside a dead donor
 
