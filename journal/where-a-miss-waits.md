@@ -33,7 +33,7 @@ A query has about 80 µs of its own and 1.8 misses, and one in a hundred has six
 ## On a whole guest, before and after
 
 This guest had 32 Zen 3 vCPUs and Linux 6.18, and ran `bench full-host --size 64M --job-size 128M`: 36 services and 12 scans. The hypervisor stole up to 0.4 cores, and 0.8-1.1 in the busy runs.
-*Before* is d8f815d2, and *after* is cc5a6f59. They alternated, with 2-3 s of stamps in each run. That is only two runs of each, and one when busy.
+*Before* is d8f815d2, and *after* is cc5a6f59, which still moved waiting threads to idle cores as only `--wait move` now does. They alternated, with 2-3 s of stamps in each run. That is only two runs of each, and one when busy.
 
 | | Before | After | Before, `--busy` | After, `--busy` |
 |---|--:|--:|--:|--:|
