@@ -22,7 +22,7 @@ It is one plus waiting over running. Waiting now has every kind. First writes an
 Running was all processor time less the timed stall, and at least a quarter of that stall. But under heavy paging nearly all processor time is the kernel's, for faults and eviction: `sort` had 0.8 s of user time and 6.8 of the kernel's, against 0.6 in all natively.
 So `explain` now takes user time, or the part of one thread that is not waiting if that is more. The controller's own measure is unchanged.
 
-`tests/programs/real/slowdown.py --explain --most-mib 256` checks it against the clock. With the old measure, on twelve cores of a loaded machine, one run each:
+`tests/programs/real/slowdown.py --explain --most-mib 256` checks it against the clock. The new measure has not been checked yet, and by these runs' counts it will miss a quarter for the JVM and fio, whose threads run and wait side by side. With the old measure, on twelve cores of a loaded machine, one run each:
 
 | Program | By the clock | By `explain` |
 |---|--:|--:|

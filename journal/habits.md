@@ -5,6 +5,30 @@
 [The baselines](baselines-0.6.1.md#habits) showed ordinary habits costing 5 to 1,100 times native with hardly a miss. Here a native first touch takes about 2.5 µs, and a trip to the daemon 12 to 25.
 So twice native allows one trip for every five to ten pages.
 
+## Figures
+
+`farfence bench habits --duration 60ms --with glibc python`, three runs of each commit in turn on an idle 32-core virtual AMD EPYC, with a simulated link. They are times native, and the target is 2.
+The other allocators, Java and Go were not timed again, nor were whole programs.
+
+| Habit | Before | After | By |
+|---|--:|--:|---|
+| `unwritten` | 636, 551, 617 | 1.1, 1.3, 0.9 | Zeros |
+| `seal` | 69, 90, 69 | 1.2, 1.4, 1.2 | Sealing |
+| `lazy-free` | 15, 17, 21 | 0.1, 0.1, 0.1 | Lazy frees |
+| `small-maps` | 9.7, 4.8, 5.0 | 1.5, 1.9, 1.5 | Brief mappings |
+| `sparse` | 4.9, 6.4, 5.6 | **4.6, 5.9, 5.9** | Filling ahead. It now moves nothing, in place of 10 MiB a step |
+| `discard` | 1.8, 2.1, 2.0 | **2.2, 2.0, 2.0** | |
+| `large-maps` | 1.1, 1.2, 1.1 | 1.1, 1.1, 0.7 | |
+| `buffers` | 1.1, 0.9, 0.9 | 0.9, 0.9, 0.9 | |
+| `waves` | 0.5, 0.3, 0.3 | 1.3, 1.9, 1.6 | `malloc`'s settings |
+| `grow` | 1.9, 1.2, 1.4 | 1.1, 1.1, 1.3 | |
+| `outgrow`, which has no target | 5.9, 6.5, 6.2 | 8.2, 8.6, 9.8 | Probably `malloc`'s settings |
+| Python: `unwritten` | 31, 18, 27 | 0.9, 0.7, 0.7 | Zeros |
+| `recursion` | 4.5, 5.3, 4.4 | 1.8, 1.7, 1.6 | Brief mappings |
+| `sparse` | 1.9, 1.9, 1.0 | **2.1, 2.0, 2.0** | Filling ahead |
+| `grow` | 0.5, 0.5, 0.4 | 1.2, 1.4, 1.3 | `malloc`'s settings |
+| `outgrow` | 8.8, 11, 11 | 8.8, 9.7, 8.5 | The same. It moves 165 MiB, in place of 285 |
+
 ## No allowance of the process's own
 
 We set out to let a process hold frames, use them alone, and report afterwards. None of these ways was built:
@@ -30,10 +54,13 @@ We found no way to make the two one step: a moved zero page loses its protection
 - The page may be protected for a moment, and a futex's word must not be. So whoever makes a page stay waits for that to end.
 - After a fork a dirty page that still has the kernel's zeros looks shared for ever, which would have failed `mremap`. The examiner excuses it.
 
-A nudge does not say whether a touch writes. So each instruction is tried on one page of zeros, and is a writer if it faults there again. At first that verdict was final.
+A nudge does not say whether a touch writes, and zeros are no use to a thread that writes next. So each instruction or sleeping thread is tried on one page of zeros, and is a writer if that is then written. At first that verdict was final.
 On a loaded machine a reader that had spun in vain faulted twice, and thrashed from then on. A writer is now tried again at one page in 32.
 
-Many tests made pressure by reading new memory. They now write zeros.
+Filling ahead at first lifted the protection of any zeros in its way. Such a page has a frame and no memory, so a reservation's resident size stayed short, and the cgroup's account took for filled what was not.
+Now only a writer in order has pages lifted ahead: a quarter of what it has written, and 32 at most. That error remains for those pages until they are written, and for zeros that `mremap` moves.
+
+The simulator's processes have no page of zeros, so all this is tested on real ones only. Many tests made pressure by reading new memory. They now write zeros.
 
 ## Filling ahead
 
@@ -70,4 +97,4 @@ Any `mallopt` of a threshold or the pad stops glibc from adapting, and a thresho
 It has costs. `waves` was 0.4-0.5 times native only because the heap was never trimmed, and was then 1.5-2.3 on a loaded machine. The break now moves in steps of 128 KiB, and each is an errand for the evictor,
 which may be in an order. SQLite with half its data cached waited 2.3 s of 16 in calls, probably for that. The thread could tell the kernel itself, but a filter that we have not seen might kill for `prctl`.
 
-`outgrow` has not gained. After its first step glibc has raised its own threshold, and copies as it does natively. So do the other allocators and runtimes, and copying what does not fit must cross the network.
+`outgrow` has not gained with glibc. After its first step glibc has raised its own threshold, and copies as it does natively. So do the other allocators and runtimes, and copying what does not fit must cross the network.
