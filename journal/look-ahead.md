@@ -20,6 +20,16 @@ The variants took turns every 100 queries in one process, so they shared a cache
 
 memcached writes to every page that it reads, so its frames were short, and 4 guesses in each look never came. Since that series, such a page counts against its place in the code.
 
+The shipped code was not timed after that change, or after `move_pages` came back for the stack. At a load of 130 only counts were taken, once each, and most places were then left alone, so they show little:
+
+| Off → on | Hit rate | Faults a query | Pages read | Pages written |
+|---|---|---|---|---|
+| `bench service c++ --size 48M --no-collections --hot-share 0.01` | 89.6% → 89.4% | 9.1 → 9.2 | 8.32 → 8.53 | 0.47 → 0.51 |
+| `bench store redis-server --mix --keys 20 --size 96M` | Not counted | 7.7 → 7.4 | 5.15 → 5.61 | 0.49 → 0.68 |
+| One client, Redis, the same queries in turns | Not counted | 13.5, 15.2 → 10.3, 11.4 | 11.5, 11.0 → 10.9, 10.8 | 0.88, 0.67 → 0.65, 0.61 |
+
+So between none and 9% of the pages were fetched in vain.
+
 ## What stands in the way
 
 - **A wait is shorter than it seems.** A miss cost the C++ service about 38 µs, but its page came 12 µs after the handler began. The rest is the fault, the signal and the return, in which nothing can look.
@@ -70,7 +80,8 @@ So the preload library is linked twice. That is why `set` cannot turn looks on i
 
 ## Next
 
-1. Shorten the 25 µs of a nudge that lie outside the handler. Every saved wait is worth only that much more than its look.
-2. Try slower links, where a wait is long enough for the interpreter, and services that gather from arrays.
-3. Tell a look that its guess was dropped. It now learns that by waiting.
-4. Count the guessed pages that are evicted unused, which the pager cannot see today.
+1. Time `bench service` and `bench store` with and without the option on a quiet machine, for every language. See whether memcached still loses.
+2. Shorten the 25 µs of a nudge that lie outside the handler. Every saved wait is worth only that much more than its look.
+3. Try slower links, where a wait is long enough for the interpreter, and services that gather from arrays.
+4. Tell a look that its guess was dropped. It now learns that by waiting.
+5. Count the guessed pages that are evicted unused, which the pager cannot see today.
