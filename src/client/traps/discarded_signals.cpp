@@ -57,6 +57,8 @@ uint64_t discarded_signals() {
 
 void stop_admitting_discarded_signals() { never_admitted = ~uint64_t{0}; }
 
+bool may_ask_for_actions() { return never_admitted != ~uint64_t{0}; }
+
 bool put_off_if_admitted(uintptr_t stand_in, int signal, siginfo_t* info, ucontext_t& context) {
   const uint64_t mask = mask_of(context);
   if ((ever_ignored & ~mask & signal_bit(signal)) == 0 || !is_own_mask(mask)) return false;

@@ -20,6 +20,7 @@ void note_ignored_signal(int signal);
 uint64_t discarded_signals();
 // For a program that may forbid the asking.
 void stop_admitting_discarded_signals();
+bool may_ask_for_actions();
 
 // For a stand-in whose handler may have been set after its signal was left unblocked. If so, the signal
 // stays pending until the library has finished, and this returns true. Without `info`, the signal

@@ -70,7 +70,8 @@ bool put_off_tracing(uintptr_t caller) {
 uint64_t mask_while_serving(int number, ucontext_t& context, uint64_t discarded) {
   const bool lets_handlers_in = !is_on_signal_stack(context) || number == SYS_futex ||
                                 number == SYS_vmsplice || number == SYS_execve || number == SYS_execveat;
-  return lets_handlers_in ? mask_of(context) : mask_of(context) | ~(unhandled_requests_to_end() | discarded);
+  if (lets_handlers_in) return mask_of(context);
+  return mask_of(context) | ~((may_ask_for_actions() ? unhandled_requests_to_end() : 0) | discarded);
 }
 
 void serve(int number, ucontext_t& context, uint64_t discarded) {

@@ -18,7 +18,7 @@ def cluster():
 
 @pytest.mark.parametrize("case", list_cases(
     "Nudged.*:Race.*:InlineCall.*:BlockedSignals.*:OwnSigsysHandler.*:UnusualFork.*:Threads.*/moving"
-    ":CrampedSignalStack.*:HandlersMask.*:DiscardedSignal.*"))
+    ":CrampedSignalStack.*:HandlersMask.*:DiscardedSignal.*:Sandbox.MemoryCallsGoOnUnderAFilterOnSigaction"))
 def test_case(case, cluster, tmp_path):
     assert_passed(run_cases(case, tmp_path, cluster.prefix(limit=QUOTA, wait="spin"), QUOTA_BYTES=str(QUOTA)))
 
