@@ -86,6 +86,7 @@ In one run memcached answered 62 thousand queries a second against 0.6.1's 55-59
 ## Both stalls remain
 
 Either call waits for every core's page list, under one lock for the whole machine. So [a real-time thread](bugs/real-time-thread-stalls-writers.md) and [a starved job](bugs/low-priority-job-stalls-a-reserved-service.md) still hold up write-back.
+In one run each, the first one's test failed as before. The second's passed, as it often did, since only 3 rounds of 80 showed that stall.
 We looked again at each place where 7.3's memory code reads a count of references, and found no test beyond [those that we had tried](lent-priority.md#tests-that-need-no-such-lock).
 
 ## What checks it

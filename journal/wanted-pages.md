@@ -49,6 +49,7 @@ Real-time priority would work, but the program controls that thread's code.
 
 - A process has one more thread while dirty pages leave, and for 0.1-0.2 s afterwards. It takes the place of the seventh assistant, and ends before each errand as they do.
 - Where no assistant may start, as under a later filter, the evictor hears wishes between its steps, and a fault still waits for the test.
+- A process that has not faulted for a second has none. Our first version had one for every probe, which hid a quiet service's processor time, so the service passed for asleep and lost its pages.
 - A process that must give up frames gets no page back until it has, as with its outbox.
 - A fault whose wish is made counts in no figure of waits for frames.
 

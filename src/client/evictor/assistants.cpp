@@ -74,7 +74,8 @@ bool Assistants::carry_out_order() {
     start_one_at_ = __rdtsc() + kTicksOfQueueing;
   }
   if (!order) return false;
-  if (thread_ids_[PageRemover::kReturner - 1] == 0 && has_moves(channel_->orders[*order]))
+  if (thread_ids_[PageRemover::kReturner - 1] == 0 && has_moves(channel_->orders[*order]) &&
+      has_faulted_lately())
     start(PageRemover::kReturner);
   carry_out(*order, 0);
   return true;
@@ -188,6 +189,15 @@ void Assistants::run(Assistants* self, uint32_t evictor) {
   evictor == PageRemover::kReturner ? self->hear_wishes() : self->assist(evictor);
 }
 
+// The daemon tells by its processor time whether a process without faults is asleep, which it cannot while
+// there are further threads. Probes make pages leave such a process too, so that gets no returner.
+bool Assistants::has_faulted_lately() {
+  constexpr uint64_t kLately = 1'000'000 * kTicksPerMicrosecond;
+  const uint64_t faults = channel_->statistics.faults;
+  if (faults_seen_.exchange(faults) != faults) faults_seen_at_ = __rdtsc();
+  return __rdtsc() < faults_seen_at_ + kLately;
+}
+
 // It has little else to do, so the kernel lets it run soon after it is woken.
 void Assistants::hear_wishes() {
   channel::Channel& channel = *channel_;
@@ -197,7 +207,7 @@ void Assistants::hear_wishes() {
     if (const std::optional<uint32_t> order = claim_order(has_only_drops)) {
       carry_out(*order, PageRemover::kReturner);
     } else if (!sleep_while(channel.wanted.bell, bell, &kPeriod) && threads_moving_ == 0 &&
-               !has_moved_.exchange(false)) {
+               (!has_moved_.exchange(false) || !has_faulted_lately())) {
       break;
     }
   }

@@ -65,6 +65,7 @@ class Assistants {
   void carry_out(uint32_t first, uint32_t evictor);
   static void run(Assistants* self, uint32_t evictor);
   void assist(uint32_t evictor);
+  [[nodiscard]] bool has_faulted_lately();
   void hear_wishes();
 
   PageRemover& remover_;
@@ -77,7 +78,9 @@ class Assistants {
   std::atomic<bool> stopped_ = false;
   Word starting_ = 0;  // A WordLock.
   std::atomic<bool> dismissed_ = false;
-  std::atomic<uint32_t> threads_moving_ = 0;                       // Those whose orders have moves.
+  std::atomic<uint32_t> threads_moving_ = 0;  // Those whose orders have moves.
+  std::atomic<uint64_t> faults_seen_ = 0;
+  std::atomic<uint64_t> faults_seen_at_ = 0;
   std::atomic<bool> has_moved_ = false;                            // Since the returner last looked.
   std::array<std::atomic<uint64_t>, channel::kOrders> claimed_{};  // Follows each order's `issued`.
   std::array<Word, kMost> thread_ids_{};  // The kernel clears each when its thread has gone.
