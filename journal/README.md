@@ -9,6 +9,8 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 |---|---|
 | [memory-mechanism](memory-mechanism.md) | Far memory is private anonymous memory under userfaultfd |
 | [held-pages](held-pages.md) | Pages that the kernel holds without a pin are found by trying to migrate them |
+| [cheaper-tests](cheaper-tests.md) | A job's scan is tested by the block, and other dirty pages share their tests; a scan to a hole is unsound |
+| [wanted-pages](wanted-pages.md) | A page that is wanted while it leaves is put back by a thread of its own |
 | [held-pages-after-fork](held-pages-after-fork.md) | A page that was dirty at a fork leaves only once the daemon has seen it migrate |
 | [lent-priority](lent-priority.md) | The daemon lends priority to an evictor that is starved in the kernel's locks |
 | [uncounted-moves](uncounted-moves.md) | The kernel's count of moved pages is not trusted |
