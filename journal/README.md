@@ -21,6 +21,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [holds](holds.md) | A memory call holds other threads' faults, so it is one step |
 | [memory-tie](memory-tie.md) | Every address space holds its own userfaultfd |
 | [restart](restart.md) | The host daemon survives its own death by storing almost nothing |
+| [successor](successor.md) | A successor stands ready, serves first, and rebuilds later |
 | [stuck-processes](stuck-processes.md) | A process that is stuck in the kernel holds up only itself, even across a restart |
 | [full-tmpfs](full-tmpfs.md) | A full tmpfs refuses memory, and kills no daemon |
 

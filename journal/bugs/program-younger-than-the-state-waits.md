@@ -43,4 +43,6 @@ A state that was renamed, brought back, and then chosen by `state-dir` also pass
 
 **What is left.** Programs are still lost if a backup is written into the files themselves, as by `dd` or a plain `cp`, or if the second names are lost too. There are none if `state-dir` is a mount of its own, and 0.6.1 makes none.
 
+A [successor](../successor.md) that kept the records open would save none of the first kind, since the backup is written into those same files.
+
 **Tests.** `tests/faults/hosts/test_second_names.py`. The older tests of this bug now remove the second names first. So does `test_such_a_program_keeps_its_pages`, which is still expected to fail.

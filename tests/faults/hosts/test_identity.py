@@ -234,7 +234,7 @@ def test_a_start_from_which_the_programs_cannot_be_seen(rig, has_state):
         assert "another pid namespace" in rig.refusal("host0")
     else:
         rig.wait_for(lambda status: {host["state"] for host in status["hosts"]} == {"up", "down"})
-        wrapper = rig.pid("host0")
+        wrapper = rig.supervisor("host0")
         os.kill(int(Path(f"/proc/{wrapper}/task/{wrapper}/children").read_text()), signal.SIGTERM)
         rig.await_exit("host0")
     rig.configure("host0", state_dir=original)
