@@ -34,16 +34,19 @@ def stopped(threads: list[int]) -> Iterator[int]:
 
 @contextlib.contextmanager
 def losing_cores(rig: Rig, seed: int) -> Iterator[Counter[str]]:
-    """Meanwhile one thread that serves misses after another stops for up to 10 ms. Gives their count by kind."""
+    """Meanwhile one thread of each kind stops for up to 10 ms, again and again. Gives their count by kind."""
     dice, ended, stops = random.Random(seed), threading.Event(), Counter()
 
     def keep_stopping() -> None:
-        while not ended.wait(0.002):
-            with contextlib.suppress(AssertionError, IndexError, KeyError, OSError):  # The daemon is down.
-                kind = dice.choice(SERVE_MISSES)
-                threads = threads_named(rig.pid(dice.choice(rig.donors if "donor" in kind else rig.hosts)), kind)
-                with stopped([dice.choice(threads)]) as count:
-                    stops[kind] += count
+        while not ended.wait(0.01):
+            with contextlib.suppress(AssertionError, KeyError, OSError):  # The daemon is down.
+                nodes = dice.choice(rig.hosts), dice.choice(rig.donors)
+                names = [pair for node in nodes for pair in of_each_thread(rig.pid(node), "comm").items()]
+                dice.shuffle(names)
+                chosen = {kind: int(thread.name) for thread, name in names for kind in SERVE_MISSES
+                          if name.startswith(kind)}
+                with stopped(list(chosen.values())) as count:
+                    stops.update(list(chosen) if count == len(chosen) else [])
                     time.sleep(dice.uniform(0.001, 0.01))
 
     with ThreadPoolExecutor(1) as thief:
