@@ -113,7 +113,7 @@ class DonorFailures {
   }
 
   std::optional<Duration> forget_idle_host(const std::vector<pid_t>& /*donors*/) {
-    kill_together({cluster_.pids("hosts").back()}, SIGTERM);
+    kill_together({getsid(cluster_.pids("hosts").back())}, SIGTERM);  // Its supervisor.
     const Instant start = clock_now();
     output_of(cluster_.command("forget") + Command{"host1"});
     return await_two_copies(jobs_) - start;
