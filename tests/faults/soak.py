@@ -76,7 +76,7 @@ def fill_all_but(rig, mib):
 
 def disturb(rig, dice, working):
     """Like hinder, with more kinds. Every third begins in the middle of a takeover, if a successor is ready."""
-    if (takeover := next(TAKEOVERS)) and rig.successor(takeover[0]):
+    if (takeover := next(TAKEOVERS)) and takeover[0] in rig.hosts and rig.successor(takeover[0]):
         rig.replace_daemon(*takeover)
     kind = dice.choice(["garble", "stop", "drain", *["hinder"] * 6])
     if kind == "garble":
