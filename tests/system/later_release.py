@@ -45,8 +45,10 @@ class Source:
         self.replace(folder, rf"^(struct {struct} {{.*?^)}};", lambda match: f"{match[1]}{member};\n}};")
 
     def take_spare_word(self, folder, struct, member):
-        self.replace(folder, rf"^(struct {struct} {{.*?)Spare<(\d+)>",
-                     lambda match: f"{match[1]}uint64_t {member} = 0; Spare<{match[2]} - 8>")
+        def shortened(match):
+            return f"{match[1]}uint64_t {member} = 0;" + (f"Spare<{match[2]} - 8> spare{{}};" * (match[2] != "8"))
+
+        self.replace(folder, rf"^(struct {struct} {{.*?)Spare<(\d+)> spare{{}};", shortened)
 
     def add_value(self, folder, enum, value):
         self.replace(folder, rf"^(enum class {enum} : \w+ {{.*?^)}};", lambda match: f"{match[1]}{value},\n}};")
@@ -132,9 +134,8 @@ def add_to_state(source):
         later::note("kept up", (host.kept_up.fetch_or(later::kFeature) & later::kFeature) != 0);""")
     source.begin_with("host/daemon", "serve", """
         later::count_in_file(options.state_dir / "later", "starts in the file");""")
-    source.begin_with("host", "ServedProcess::begin", """
-        if (origin_.taking_over)
-          later::note(fmt::format("takeovers of {}", origin_.pid), ++origin_.replicas->record.later_takeovers);""")
+    source.begin_with("host", "ServedProcess::take_over", """
+        later::note(fmt::format("takeovers of {}", origin_.pid), ++origin_.replicas->record.later_takeovers);""")
     source.begin_with("host", "Runs::reopen", """
         later::note(fmt::format("recorded term of {}", record.spec.name.view()), record.spec.later_term);""")
 

@@ -18,13 +18,18 @@ import mmap, sys
 memory = mmap.mmap(-1, 32 << 20, flags=mmap.MAP_PRIVATE)
 pages = range(0, len(memory), mmap.PAGESIZE)
 expected = bytearray(len(pages))
+def read(page):
+    value = memory[page]
+    if value == 0:  # So it takes a frame, and pushes other pages out. A page of zeros is not sent.
+        memory[page] = 0
+    return value
 print("ready", flush=True)
 for line in sys.stdin:
     if line != "check\\n":
         value, stride = map(int, line.split())
         for page in pages[::stride]:
             memory[page] = expected[page // mmap.PAGESIZE] = value
-    print(sum(memory[page] != value for page, value in zip(pages, expected)), "are wrong", flush=True)
+    print(sum(read(page) != value for page, value in zip(pages, expected)), "are wrong", flush=True)
 """
 RIGHT = "0 are wrong"
 
