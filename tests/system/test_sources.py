@@ -14,7 +14,7 @@ def test_no_type_is_defined_in_two_headers():
         for line in header.read_text().splitlines():
             if opened := re.match(r"namespace ([\w:]+) \{", line):
                 namespace = opened[1]
-            elif defined := re.match(r"(?:struct|class|enum class) (\w+)\b[^;<]*\{", line):
+            elif defined := re.match(r"(?:struct|class|enum class) (?:alignas\(\w+\) )?(\w+)\b[^;<]*\{", line):
                 headers[namespace, defined[1]].add(header)
     assert len(headers) > 100
     assert {name: places for name, places in headers.items() if len(places) > 1} == {}

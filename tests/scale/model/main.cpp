@@ -216,8 +216,7 @@ Json run(const std::string& change, const WorldOptions& options, Duration limit)
   world.run_for(options.settling);
   for (uint32_t death = 0; death < options.earlier_deaths; ++death) {
     world.kill(world.next_victim());
-    await(
-        world, [&] { return world.repaired(); }, limit);
+    await(world, [&] { return world.repaired(); }, limit);
   }
   world.grant_empty_copies();
   world.start_paging();

@@ -138,7 +138,7 @@ class ServedProcess final : private Surroundings, private FaultSource {
   std::shared_ptr<int> ending_;  // Destroyed last.
   Origin origin_;
   std::atomic<int> pid_ = 0;
-  Fd pidfd_;                       // Set before pid_.
+  Fd pidfd_;  // Set before pid_.
   std::atomic<bool> ended_;
   std::atomic<uint64_t> expected_child_ = 0;
   std::mutex early_child_mutex_;
