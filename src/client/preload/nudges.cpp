@@ -188,6 +188,7 @@ void await_nudged_page(const ucontext_t& interrupted) {
   if (take_answer(answer) != 0) return;
   report_all_counters(channel.more_nudges);
   sleep_while(answer, 0, &kUnansweredNap);
+  take_answer(answer);  // If it stayed, the daemon would think that the thread is still here.
 }
 
 }  // namespace farfence::client
