@@ -15,8 +15,8 @@ from test_cases import MARKS, QUOTA, assert_passed, list_cases, run_cases
 MISLEADING = BUILD / "tests/programs/misleading"
 # With LOOKS_CASES="*" it runs them all.
 CASES = os.environ.get("LOOKS_CASES", "Nudged.*:Race.*:OwnSigsysHandler.*:Sandbox.*:Threads.*/moving")
-# The first may stop the program. Under the second's filter any run that spins dies at an inline call.
-LEFT_OUT = "*OrStopsLoudly*:Sandbox.MemoryCallsGoOnUnderAFilterOnSigaction"
+# These may stop the program.
+LEFT_OUT = "*OrStopsLoudly*"
 
 
 @pytest.fixture(scope="module")
