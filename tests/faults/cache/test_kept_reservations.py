@@ -63,7 +63,7 @@ def start_workers(rig, count, mib):
 
 @pytest.mark.timed
 def test_many_workers_have_the_whole_of_a_divided_reservation(rig):
-    assert_comes_to(start_workers(rig, 16, 8), 48, patience=3)
+    assert_comes_to(start_workers(rig, 16, 9), 48, patience=3)  # A smaller one would not be paged.
 
 
 def settled(measure):
