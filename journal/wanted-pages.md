@@ -18,7 +18,7 @@ An untested page must return as the same page, or a direct read would arrive in 
 | Let the daemon release one page of an order | Not built. An earlier daemon that took the order over would call a page clean that had since been written |
 | **A further thread, the returner, which only hears wishes** | Kept |
 
-The daemon sets a bit for the page's slot and rings the returner, which moves the page back. Once the page has passed the test, it is copied back from the outbox instead. The kernel wakes the sleepers, and the returner sets the bits that spinners watch.
+The daemon sets a bit for the page's slot and rings the returner, which moves the page back. Once the page has passed the test, it is copied back from the outbox instead. The returner wakes the sleepers, and sets the bits that spinners watch.
 The order's outcome says `returned`. A daemon of 0.6.1 reads that as "stayed", which is true, so no feature is needed, and a restart has nothing new to restore.
 
 Clean and dirty pages now always have separate orders, and the returner carries out a waiting order of clean ones if a fault needs it. A fault that finds its order done settles it at once.
@@ -41,6 +41,8 @@ With `--busy`, in one run, the longest was 8.2 against 9.9 ms, and the count 5 a
 Five more took over 1 ms themselves. We infer that the evictor had lost its core while `mbind` had the page unmapped, which lasts about 3 µs for each page of the batch. Nothing can fetch a page in that state.
 
 ## What failed
+
+We first left the waking to the move. But Linux 6.18 does not count a move that has had to wait, as for the test's migration, and then wakes nobody. Programs hung there, in the guest of the test of direct reads after a fork. Now the returner wakes them, and so does the daemon when it settles the order.
 
 A short slice for the returner, as a nudged thread gets, did not make it preempt the busy programs: 10 of 75 wishes were late, against 14 of 118. The commit "Let the returner preempt other work when it is rung" has it, and a later one takes it out.
 Real-time priority would work, but the program controls that thread's code.

@@ -55,7 +55,7 @@ void LeavingPages::return_wanted(channel::Channel& channel) {
   }
 }
 
-// The kernel wakes the threads that sleep on the page. Those that spin watch its bits.
+// Threads that spin watch the page's bits. The kernel wakes no sleeper after a move that it has not counted.
 void LeavingPages::return_page(channel::Channel& channel, uint32_t slot) {
   Leaving& leaving = by_slot_[slot];
   uint32_t stage = leaving.stage;
@@ -67,6 +67,8 @@ void LeavingPages::return_page(channel::Channel& channel, uint32_t slot) {
     leaving.ordered->outcome = channel::Outcome::returned;
     channel.unprotected.set(leaving.page, true);
     channel.resident.set(leaving.page, true);
+    const uffdio_range range{arena_ + bytes_of(leaving.page), kPageBytes};
+    sys(SYS_ioctl, userfaults_->of(leaving.page), UFFDIO_WAKE, &range);
   }
   publish(leaving.stage, is_back ? absent : stage);
 }

@@ -89,7 +89,7 @@ void Eviction::settle(channel::Order& order, OrderBooks& books, Instant now) {
   for (size_t index = 0; index < books.victims.size(); ++index) {
     const auto [page, dirty, slot, flushed, wanted] = books.victims[index];
     const channel::Outcome outcome = order.pages[index].outcome;
-    if (wanted && dirty && outcome != channel::Outcome::returned) awaited.push_back(page);
+    if (wanted && dirty) awaited.push_back(page);
     if (!flushed) departures_.note(page);
     if (outcome == channel::Outcome::returned && dirty) {
       outbox_.hand_back(slot);
