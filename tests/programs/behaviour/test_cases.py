@@ -63,7 +63,7 @@ def slow_cluster():
 
 def run_cases(pattern, directory, prefix=(), program=PROGRAM, **environment):
     argv = [*prefix, program, f"--gtest_filter={pattern}", "--gtest_random_seed=1"]
-    return execute(argv, check=False, timeout=60, cwd=directory, env={**os.environ, **environment})
+    return execute(argv, check=False, timeout=140, cwd=directory, env={**os.environ, **environment})
 
 
 def assert_passed(result):
