@@ -55,7 +55,7 @@ void Service::leave_pools() {
 }
 
 host::Stripes Service::read_faults(std::vector<host::Fault>& faults, host::Stripes signalled,
-                                   Instant /*now*/) {
+                                   Instant now) {
   if (signalled == 0) return 0;
   faults = process_.memory.read_faults();
   if (process_.unreported_child) report_fork();
@@ -67,6 +67,7 @@ host::Stripes Service::read_faults(std::vector<host::Fault>& faults, host::Strip
       faults.insert(faults.begin() + static_cast<long>(index),
                     {.page = fault.page, .write = fault.protection, .nudged = true});
   }
+  for (host::Fault& fault : faults) fault.read_at = now;
   if (!faults.empty()) daemon_.checkpoint(false);
   return 0;
 }

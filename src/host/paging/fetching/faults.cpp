@@ -67,8 +67,8 @@ Instant Faults::serve(FaultList& faults, Errands& errands, Instant now) {
   for (const Fault& fault : faults) {
     if (fault.hinted && !fault.guessed) served(fault);
   }
-  stale_faults_.wake_threads(context_.space);
-  long_waits_.wake_threads(context_.space);
+  stale_faults_.wake_threads(context_.space, now);
+  long_waits_.wake_threads(context_.space, now);
   return waiting_.empty() ? kNever : backoff_.next_look(now);
 }
 
@@ -117,7 +117,7 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
     return true;  // Later, as a hold outlasts the `foreign` bit that it clears.
   }
   if (context_.discarding.contains(page) || !context_.drops.versions_hold()) return false;
-  if (plain_.is_dubious(fault) && !stale_faults_.came_back(page, context_.revision_of_use())) return true;
+  if (plain_.is_dubious(fault) && !stale_faults_.came_back(fault, context_.revision_of_use())) return true;
   if ((fault.write || fault.protection) && !context_.committed(page) &&
       (context_.in_use(page) || context_.table.state(page) != PageState::absent))
     return serve_without_room(fault, now);
@@ -152,7 +152,7 @@ bool Faults::serve_without_room(const Fault& fault, Instant now) {
   if (fault.nudged) return false;
   if (context_.committed(fault.page) ? fault.hinted || room_.await_home(fault, now) : room_.await(fault, now))
     return false;
-  return !long_waits_.came_back(fault.page, /*revision=*/0) || room_.fail(fault, now);
+  return !long_waits_.came_back(fault, /*revision=*/0) || room_.fail(fault, now);
 }
 
 bool Faults::serve_zeros(const Fault& fault, Instant now) {

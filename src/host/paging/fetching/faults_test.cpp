@@ -53,6 +53,16 @@ struct Solitude : Surroundings, Sender {
   bool woken_for_upkeep = false;
 };
 
+TEST(StaleFaults, OnlyAReportThatWasReadAfterTheWakingHasComeBack) {
+  NotingSpace space;
+  StaleFaults stale;
+  const Fault old{.page = 7, .read_at = Instant{} + 1s};
+  EXPECT_FALSE(stale.came_back(old, 0));
+  stale.wake_threads(space, Instant{} + 2s);
+  EXPECT_FALSE(stale.came_back(old, 0));
+  EXPECT_TRUE(stale.came_back({.page = 7, .read_at = Instant{} + 3s}, 0));
+}
+
 class LoneProcess : public testing::Test {
  protected:
   LoneProcess() {

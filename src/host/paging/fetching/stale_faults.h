@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include "host/paging/process.h"
@@ -12,24 +13,30 @@ namespace farfence::host {
 class StaleFaults {
  public:
   // `revision` changes when extents come into use or leave it.
-  bool came_back(Page page, uint64_t revision) {
+  bool came_back(const Fault& fault, uint64_t revision) {
     constexpr size_t kMostWoken = 4096;
     if (std::exchange(revision_, revision) != revision || woken_.size() > kMostWoken) woken_.clear();
-    if (woken_.erase(page) != 0) return true;
-    raised_.insert(page);
+    // Another worker or a queue may have kept a report since before the waking.
+    if (const auto woken = woken_.find(fault.page); woken != woken_.end() && woken->second < fault.read_at) {
+      woken_.erase(woken);
+      return true;
+    }
+    raised_.insert(fault.page);
     return false;
   }
 
   // After each batch of reports, since two in one batch may both be old.
-  void wake_threads(AddressSpace& space) {
-    for (const Page page : raised_) space.wake({page, 1});
-    woken_.merge(raised_);
+  void wake_threads(AddressSpace& space, Instant now) {
+    for (const Page page : raised_) {
+      space.wake({page, 1});
+      woken_.emplace(page, now);
+    }
     raised_.clear();
   }
 
  private:
   absl::btree_set<Page> raised_;
-  absl::btree_set<Page> woken_;
+  absl::btree_map<Page, Instant> woken_;
   uint64_t revision_ = 0;
 };
 
