@@ -69,9 +69,11 @@ void ServedProcess::take_over(const Leftovers& leftovers) {
   join_pools();
 }
 
+// A process that has called exec meanwhile can no longer be examined. The pause is so long that the daemon's
+// start takes this thread for stuck, goes on, and so learns of that end.
 void ServedProcess::rebuild() {
   while (!partition_->is_rebuilt() && !pidfd_.readable() && !ended_) {
-    if (!partition_->rebuild_more()) std::this_thread::sleep_for(100ms);
+    if (!partition_->rebuild_more()) std::this_thread::sleep_for(1s);
   }
 }
 
