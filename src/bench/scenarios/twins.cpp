@@ -90,7 +90,7 @@ ClusterOptions Twins::cluster_options() const {
   cluster.cache_bytes = ample_bytes() + (4 * kCacheBesideTwins);
   // A server maps more than it holds, and a snapshot's child commits as much again.
   const uint64_t held = options_.is_service() ? std::max(whole_bytes_, options_.bytes) : options_.bytes;
-  const uint64_t server = held + (held / 2) + (256 * kMiB);
+  const uint64_t server = held + (held / 2) + (768 * kMiB);  // A JVM commits 400 MiB more than it writes.
   const uint64_t beside = options_.scanner.empty() ? far_bytes_of(scans(2)) : kScannerBytes;
   cluster.fit_donors(server +
                      std::max(options_.wants("snapshot") ? server : 0, options_.wants("scans") ? beside : 0));
