@@ -13,6 +13,10 @@ target_link_libraries(farfence-look-ahead PRIVATE Zydis)
 set_target_properties(farfence-look-ahead PROPERTIES OUTPUT_NAME farfence-preload
   LIBRARY_OUTPUT_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/look-ahead)
 
-farfence_unit_test(look_ahead_test SOURCES machine_test.cpp processor_test.cpp LIBRARIES farfence_interpreter Zydis)
+set(tests processor_test.cpp)
+if(NOT FARFENCE_FUZZ)
+  list(APPEND tests machine_test.cpp) # It interprets its own functions, which the sanitizers would fill with their code.
+endif()
+farfence_unit_test(look_ahead_test SOURCES ${tests} LIBRARIES farfence_interpreter Zydis)
 # With the sanitizers, which the library's own objects lack.
 farfence_fuzz_test(machine_fuzz SOURCES machine_fuzz.cpp ${interpreter} LIBRARIES Zydis)
