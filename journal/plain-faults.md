@@ -62,6 +62,9 @@ None was kept.
 - Faults stayed under the lock after a shortage for as long as any thread had right of way. With 256 threads that was always, so in the table above none of their misses was plain. Counting showed it, where profiles had not.
 - The model first missed a planted lost wake-up, because its eviction never rested and so woke the thread later.
 
+A fault on a released page is believed only if its thread comes back after a waking. But any second report counted as that, also one that a worker had read before. The page was then poisoned, and raised `SIGBUS` once it was mapped again.
+The simulator found it, in seed 486, and 0.6.1 has the same rule. Now the report must have been read after the pass that woke the thread began. A report that is read during that very pass can still be believed; no run has shown that.
+
 ## What is left
 
 - **Crowds.** On 15 host cores a bare probe made 588 thousand misses a second with 256 threads, 220 with 16, and 127 with 16 that write 30%. In the same run the product made 219 with 256, and 42 with the writers. With 16 readers it made 182-187 just after.

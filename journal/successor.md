@@ -77,6 +77,9 @@ The kernel's list of an extent is read outside the lock, so it can be older than
 - **The rebuild could run below the faults.** Beside 48 busy services it then got a small part of one core, and status was away for 27 s.
 - **A killed daemon left no half call.** The simulator's new timing showed one that had entered part of a commitment, which the next refused. That room stayed taken. The record now names the range.
 
+A thread that could not rebuild tried again every 100 ms, and so never seemed stuck. A process that called `exec` during the takeover has no evictor to examine, and only the daemon's main thread learns of that.
+So the daemon's start waited until that process had ended, for half a minute or more, in 12 of about 20 runs of `test_late_exec.py`'s discarded mutex on a loaded machine. With a pause of a second, 30 of 30 passed.
+
 ## The tests
 
 Most fault tests expect a killed daemon to stay dead. They run with the supervisor, and kill or pause its whole group. A successor would hide a crash, so any takeover that a test has not asked for fails it.

@@ -116,3 +116,9 @@ A model that wrote none of the changes read them, but for those about names, the
 
 A later run of all the tests found two more that changes to the product had left to chance. One waited for a line of the donor's log that had been reworded, and passed only when the donor won its race and ended.
 The other, in a guest, needs a full cgroup, and room for tools had cut its job's cache from about 18 MiB to 6, where it asks for 8. It now states a limit, like the three above.
+
+## Beside the sanitizers' builds
+
+At a load of 130, three behaviour cases on Debian 13's glibc passed their limit of 60 s. The two with jemalloc take 40 s at a load of 120, before and after the changes to eviction.
+`ManyThreadsTakeTurns` takes 3.5 s at a load of 70; we infer that its 9,600 turns waited for cores, and have not excluded a hang. The limit is now 140 s.
+The benchmark of a Java service could fill its donors, since the JVM commits 470 MiB and writes 80. Its donors are larger now.
