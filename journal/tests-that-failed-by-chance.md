@@ -122,3 +122,5 @@ The other, in a guest, needs a full cgroup, and room for tools had cut its job's
 At a load of 130, three behaviour cases on Debian 13's glibc passed their limit of 60 s. The two with jemalloc take 40 s at a load of 120, before and after the changes to eviction.
 `ManyThreadsTakeTurns` takes 3.5 s at a load of 70; we infer that its 9,600 turns waited for cores, and have not excluded a hang. The limit is now 140 s.
 The benchmark of a Java service could fill its donors, since the JVM commits 470 MiB and writes 80. Its donors are larger now.
+
+`test_a_wrong_path_harms_nothing` waits for 20,000 guessed pages, and at a load of 110 about 220 come a second. It now waits for up to four minutes.

@@ -1,5 +1,6 @@
 """A successor takes the host's programs over when their daemon dies, hangs or is replaced."""
 
+import contextlib
 import os
 import random
 import signal
@@ -42,7 +43,8 @@ def test_each_is_killed_at_some_stage_of_its_takeover_beside_forks_and_a_dying_d
             time.sleep(dice.uniform(0, 0.2) ** 2)
             for victim in children_of(supervisor)[:dice.choice([1, 2])]:
                 rig.expect_takeover("host0")
-                os.kill(victim, signal.SIGKILL)
+                with contextlib.suppress(ProcessLookupError):  # The last kill's victim may have been listed still.
+                    os.kill(victim, signal.SIGKILL)
         rig.await_progress(100)
     rig.verify()
 

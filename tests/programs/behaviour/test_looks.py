@@ -38,7 +38,7 @@ def explained(cluster, program, name):
 
 def await_more(cluster, program, name, count, amount):
     before = explained(cluster, program, name)["looks"][count]
-    wait_until(lambda: explained(cluster, program, name)["looks"][count] > before + amount)
+    wait_until(lambda: explained(cluster, program, name)["looks"][count] > before + amount, timeout=240)
 
 
 def await_misses(cluster, name):
