@@ -124,3 +124,5 @@ At a load of 130, three behaviour cases on Debian 13's glibc passed their limit 
 The benchmark of a Java service could fill its donors, since the JVM commits 470 MiB and writes 80. Its donors are larger now.
 
 `test_a_wrong_path_harms_nothing` waits for 20,000 guessed pages, and at a load of 110 about 220 come a second. It now waits for up to four minutes.
+
+The repair from a forger once took over 60 s in a full run. Under load the whole test takes up to 33 s, and passed 24 times of 24, before and after the changes to the link. It now waits twice as long; a stuck repair is not excluded.
