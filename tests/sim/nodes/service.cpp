@@ -54,8 +54,7 @@ void Service::leave_pools() {
   partition_.reset();
 }
 
-host::Stripes Service::read_faults(std::vector<host::Fault>& faults, host::Stripes signalled,
-                                   Instant now) {
+host::Stripes Service::read_faults(std::vector<host::Fault>& faults, host::Stripes signalled, Instant now) {
   if (signalled == 0) return 0;
   faults = process_.memory.read_faults();
   if (process_.unreported_child) report_fork();
