@@ -125,4 +125,4 @@ The benchmark of a Java service could fill its donors, since the JVM commits 470
 
 `test_a_wrong_path_harms_nothing` waits for 20,000 guessed pages, and at a load of 110 about 220 come a second. It now waits for up to four minutes.
 
-The repair from a forger once took over 60 s in a full run. Under load the whole test takes up to 33 s, and passed 24 times of 24, before and after the changes to the link. It now waits twice as long; a stuck repair is not excluded.
+The repair from a forger once took over 60 s in a full run. Under load the whole test takes up to 33 s, and passed 24 times of 24, before and after the changes to the link. The cause was not traced, a stuck repair is not excluded, and the test is unchanged.

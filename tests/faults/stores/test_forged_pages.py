@@ -115,7 +115,7 @@ def test_a_child_whose_copies_all_come_from_a_forger_does_not_wait(make_rig):
     forge_at_donor0(rig, every=128)
     rig.kill("donor1")
     rig.add_donor(192, domain="donor1")
-    wait_until(lambda: copies_on(rig, "donor1") == 0, 2 * PATIENCE, what="repair from the forger")
+    wait_until(lambda: copies_on(rig, "donor1") == 0, PATIENCE, what="repair from the forger")
     assert ask(program, "fork") == "forked"
     rig.revive("donor1")
     assert ask(program, "read") in ("0", str(-signal.SIGBUS))
@@ -160,7 +160,7 @@ def test_a_donor_that_returns_keeps_its_copies_until_the_ones_filled_from_a_forg
     rig.kill("donor1")
     rig.outlast_grace()
     rig.add_donor(128, domain="donor1")
-    wait_until(lambda: copies_on(rig, "donor1") == 0, 2 * PATIENCE, what="repair from the forger")
+    wait_until(lambda: copies_on(rig, "donor1") == 0, PATIENCE, what="repair from the forger")
     rig.revive("donor1")
     rig.wait_for(lambda status: status["committed_bytes"] == 2 * rig.entry(status, "host0")["committed_bytes"]
                  and rig.entry(status, "donor1")["state"] == "up")
