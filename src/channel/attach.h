@@ -39,7 +39,7 @@ enum class Heap : uint8_t { far, local };
 enum class Wait : uint8_t { by_class, spin, sleep, move };
 enum class Commit : uint64_t { unstated, map, touch };  // When memory gets its room on donors.
 // A run that started without it has not loaded the code, and so cannot turn it on.
-enum class LookAhead : uint64_t { absent, on, off };
+enum class LookAhead : uint8_t { absent, on, off };
 
 // A secret that the processes of one run share. The first Hello that bears it opens the run.
 using RunToken = std::array<uint64_t, 2>;
@@ -66,12 +66,14 @@ struct RunSpec {
   Commit commit = Commit::unstated;     // The host's default.
   uint64_t reserve_room_bytes = 0;      // On donors.
   uint64_t small_heaps = 0;             // How many places its tie has. Zero is no limit. See tie.h.
+  uint32_t slowdown_thousandths = 0;    // Its goal, such as 1050. Zero is none.
   LookAhead look_ahead = LookAhead::absent;
-  Spare<8> spare{};
+  Spare<11> spare{};  // Its size is fixed, so give each new field as few bytes as will do, the wider first.
 
   [[nodiscard]] size_t copies_wanted() const { return copies != 0 ? copies : kLeastCopies; }
   [[nodiscard]] bool is_latency_class() const {
-    return run_class == Class::unstated ? reserve_bytes != 0 : run_class == Class::latency;
+    if (run_class != Class::unstated) return run_class == Class::latency;
+    return reserve_bytes != 0 || slowdown_thousandths != 0;
   }
 };
 
