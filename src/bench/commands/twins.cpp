@@ -31,6 +31,8 @@ void add_phase_options(CLI::App& app, const std::shared_ptr<TwinCommand>& comman
   app.add_option("--rate", store.rate, "Queries a second")
       ->check(CLI::Range(1.0, 1e9))
       ->capture_default_str();
+  app.add_option("--connections", store.most_connections, "At most so many, with one query under way on each")
+      ->check(CLI::Range(1U, Values::kClients));
   app.add_option("--hot-share", store.hot_share, "Of a graph's vertices, that get half of all accesses")
       ->check(CLI::Range(1e-6, 0.5))
       ->capture_default_str();

@@ -20,6 +20,7 @@ struct GraphStore {
   double local_share = 0.25;  // Of the twin's resident memory.
   double headroom_share = 1;  // Likewise, for a snapshot.
   double rate = 3000;
+  unsigned most_connections = Values::kClients;
   unsigned rounds = 3;
   bool collect = false;  // Each turn begins with a whole collection, and is longer by that.
   Duration save_patience = 60s;

@@ -63,7 +63,7 @@ Twins::Twin Twins::start(const char* where, const Command& prefix, const std::ve
     }
     twin.server = std::move(store);
   }
-  twin.clients = std::make_unique<Clients>(*twin.server, queries, setup_.seed);
+  twin.clients = std::make_unique<Clients>(*twin.server, queries, options_.most_connections, setup_.seed);
   return twin;
 }
 

@@ -52,9 +52,9 @@ Answered Clients::query(double rate, const std::function<void()>& wait) {
   std::vector<std::future<Answered>> connections;
   {
     const absl::Cleanup stop = [this] { end_ = clock_now(); };
-    for (unsigned client = 0; client < queries_.clients; ++client) {
+    for (unsigned client = 0; client < connections_; ++client) {
       connections.push_back(std::async(std::launch::async, &Clients::keep_querying, this, client,
-                                       rate / queries_.clients, Dice(seeds_.next())));
+                                       rate / connections_, Dice(seeds_.next())));
     }
     wait();
   }
@@ -63,14 +63,16 @@ Answered Clients::query(double rate, const std::function<void()>& wait) {
   return answered;
 }
 
-Answered Clients::keep_querying(unsigned client, double rate, Dice dice) {
+Answered Clients::keep_querying(unsigned first_client, double rate, Dice dice) {
   // So that nobody waits for queries that a failed thread will not make.
   const absl::Cleanup release = [this] { ended_ = true; };
   prctl(PR_SET_TIMERSLACK, 1);
   const Connection connection = server_.connect();
   Exchange exchange;
   Answered answered;
-  for (Instant arrival = clock_now();;) {
+  unsigned client = first_client;
+  for (Instant arrival = clock_now();; client += connections_) {
+    if (client >= queries_.clients) client = first_client;
     arrival = rate > 0 ? arrival + poisson_gap(dice, rate) : clock_now();
     if (arrival > end_.load()) return answered;
     std::this_thread::sleep_until(arrival);

@@ -19,7 +19,7 @@ struct Answered {
   }
 };
 
-// What some clients ask. Each has a number, a connection and a thread.
+// What some clients ask. Each has a number, and one query under way at most.
 struct Queries {
   unsigned clients = 0;
   // Gives the number of objects that the server had to read, or zero if that is unknown.
@@ -32,8 +32,12 @@ Queries graph_queries(const Store& store, const Adjacency& graph);
 // Queries a server, and checks every answer.
 class Clients {
  public:
-  Clients(const Server& server, Queries queries, uint64_t seed)
-      : server_(server), queries_(std::move(queries)), seeds_(seed) {}
+  // With fewer connections than clients, those take turns on them.
+  Clients(const Server& server, Queries queries, unsigned most_connections, uint64_t seed)
+      : server_(server),
+        queries_(std::move(queries)),
+        connections_(std::min(most_connections, queries_.clients)),
+        seeds_(seed) {}
 
   // Queries arrive at random, `rate` a second, for as long as `wait` takes. With a
   // rate of zero, each connection's next query arrives as its last is answered.
@@ -41,10 +45,11 @@ class Clients {
   void warm_up(uint64_t queries);
 
  private:
-  Answered keep_querying(unsigned client, double rate, Dice dice);
+  Answered keep_querying(unsigned first_client, double rate, Dice dice);
 
   const Server& server_;
   Queries queries_;
+  unsigned connections_;
   Dice seeds_;
   std::atomic<Instant> end_;
   std::atomic<uint64_t> total_ = 0;
