@@ -129,6 +129,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [three-copies](three-copies.md) | The number of copies is a term of the run |
 | [groups](groups.md) | Each process lives on few pairs of donors |
 | [reserved-room](reserved-room.md) | A run reserves donors' room as a number, not as copies |
+| [room-line](room-line.md) | A job waits for room by asking again, and a pid or a container names a replica |
 | [fleet-table](fleet-table.md) | Donors share one table, and one function gives its room |
 | [rebalancing](rebalancing.md) | Hosts place and move copies without agreeing |
 | [named-losses](named-losses.md) | A damaged page or a forgotten host puts only its own copies in doubt |

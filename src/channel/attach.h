@@ -67,8 +67,9 @@ struct RunSpec {
   uint64_t reserve_room_bytes = 0;      // On donors.
   uint64_t small_heaps = 0;             // How many places its tie has. Zero is no limit. See tie.h.
   uint32_t slowdown_thousandths = 0;    // Its goal, such as 1050. Zero is none.
+  uint32_t room_wait_ms = 0;            // How long it may stand in line for its reserved room. See RoomLine.
   LookAhead look_ahead = LookAhead::absent;
-  Spare<11> spare{};  // Its size is fixed, so give each new field as few bytes as will do, the wider first.
+  Spare<7> spare{};  // Its size is fixed, so give each new field as few bytes as will do, the wider first.
 
   [[nodiscard]] size_t copies_wanted() const { return copies != 0 ? copies : kLeastCopies; }
   [[nodiscard]] bool is_latency_class() const {
@@ -96,7 +97,8 @@ struct Hello {
   FixedText<320> reason;        // refused_exec
   Container container;          // open_run
   uint64_t standard_error = 0;  // open_run: as mark_of_file has it.
-  Spare<184> spare{};
+  uint64_t waited_ms = 0;       // open_run: in line, so far.
+  Spare<176> spare{};
 };
 
 struct Ready {

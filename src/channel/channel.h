@@ -126,6 +126,7 @@ enum class Refusal : uint32_t {
   exec,     // The library's own, of a program that it could not start.
   busy,     // Too many of the user's processes are attaching. The caller tries again.
   unknown,  // The daemon is of an earlier release, and has done nothing.
+  in_line,  // The run waits for room, as it has asked to. The caller tries again.
 };
 
 struct Mailbox {

@@ -113,6 +113,7 @@ add_library(farfence_host STATIC
   daemon/door/connection.cpp
   daemon/door/door.cpp
   daemon/door/handshake.cpp
+  daemon/door/room_line.cpp
   daemon/host_daemon.cpp
   daemon/java_options.cpp
   daemon/operators_port.cpp
@@ -157,6 +158,7 @@ target_link_libraries(farfence_host PUBLIC farfence_pager farfence_members farfe
 farfence_unit_test(refusal_log_test SOURCES daemon/refusal_log_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(admission_test SOURCES daemon/processes/admission_test.cpp daemon/processes/namesakes_test.cpp
   LIBRARIES farfence_host)
+farfence_unit_test(room_line_test SOURCES daemon/door/room_line_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(ended_counts_test SOURCES daemon/processes/ended_counts_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(memory_cgroups_test SOURCES daemon/processes/memory_cgroups_test.cpp daemon/sampler/readings_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(spin_allowance_test SOURCES daemon/arena/crowding_test.cpp daemon/arena/spin_allowance_test.cpp LIBRARIES farfence_host)

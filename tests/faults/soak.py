@@ -117,6 +117,7 @@ def test_soak(make_rig, seed, fleet):
         if dice.random() < 0.3:  # The others must have room to do without it.
             rig.await_problem("DONOR_DOWN")
             rig.await_two_copies()
+        queued = rig.start(["true"], host=rig.donors.index(victim) % 2, reserve_room="8M", wait_for_room="10min")
         rig.start_node(victim, empty=True)
         for _ in range(8):
             end = disturb(rig, dice, working)
@@ -127,6 +128,7 @@ def test_soak(make_rig, seed, fleet):
         for recorder in working:
             recorder.await_progress()
             await_whole_affinities(recorder)
+        assert room_mib or queued.wait(PATIENCE) == 0
     figures = rig.verify(refusals=watch_room, full=bool(room_mib))
     assert figures["resident_samples"] > 0 and figures["samples_below_reservation"] == 0
     assert figures["evictions"] > 0

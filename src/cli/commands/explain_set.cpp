@@ -1,6 +1,7 @@
 // explain and set: one run's share of its host's cache.
 #include <algorithm>
 
+#include "admin/container_names.h"
 #include "base/names.h"
 #include "base/units.h"
 #include "cli/commands/commands.h"
@@ -13,7 +14,9 @@
 namespace farfence::cli {
 namespace {
 
-constexpr Option kRunOperand{"NAME", Type::text, "The run", "", Form::operand};
+constexpr Option kRunOperand{"NAME", Type::text,
+                             "The run, or its container or pod, or the pid of one of its processes", "",
+                             Form::operand};
 constexpr Option kSlowdownOption{"slowdown", Type::text,
                                  "Say what reservation holds it to this, as in 1.5 or 5%", "1.1"};
 
@@ -29,9 +32,19 @@ Result<Json> ask_about_run(const Settings& settings, Json request,
   const auto silent = silent_among(*hosts);
   // A host also knows runs that have ended, so the only candidate is simply asked.
   if (hosts->size() != 1) {
-    const auto is_it = [&](const Json& other) { return same_name(other.get<std::string>(), name); };
+    const auto has_name = [&](const Node& host) {
+      return std::ranges::any_of(list_of(host, "run_names"), [&](const Json& other) {
+        return same_name(other.get<std::string>(), name);
+      });
+    };
+    const auto is_its_process = [&](const Json& process) {
+      return process.at("pid").dump() == name ||
+             admin::names_container(name, process.value("container", ""), process.value("pod", ""));
+    };
+    const bool is_run_name = std::ranges::any_of(*hosts, has_name);
     const auto lacks_it = [&](const Node& host) {
-      return std::ranges::none_of(list_of(host, "run_names"), is_it);
+      return is_run_name ? !has_name(host)
+                         : std::ranges::none_of(list_of(host, "partitions"), is_its_process);
     };
     if (request.at("command") == "explain" && std::ranges::all_of(*hosts, lacks_it)) {
       // It may have ended.

@@ -98,6 +98,25 @@ void print_largest_runs(const Json& report) {
   table.print();
 }
 
+// Each host has a line of its own.
+void print_room_lines(const Json& report) {
+  std::multimap<double, std::vector<std::string>, std::greater<>> longest_first;
+  for (const Json& host : report.at("hosts")) {
+    for (size_t place = 0; const Json& waiter : host.value("room_line", Json::array())) {
+      const double waited = waiter.at("waited_seconds");
+      longest_first.insert(
+          {waited,
+           {waiter.at("name"), host.at("name"), fmt::to_string(++place), waiter.at("pid").dump(),
+            size_of(waiter, "wanted_bytes"), format_duration(1s * std::lround(waited + 0.5))}});
+    }
+  }
+  Table table({"WAITING FOR ROOM", "HOST", "PLACE", "PID", "ROOM", "WAITED"}, 2);
+  for (const auto& [waited, row] : longest_first | std::views::take(kMostRunsListed)) table.add(row);
+  table.print();
+  if (longest_first.size() > kMostRunsListed)
+    say(fmt::format("{} more wait; --json lists them.", longest_first.size() - kMostRunsListed));
+}
+
 void print_problems(const Json& report) {
   for (const Json& problem : report.at("problems")) {
     say("");
@@ -194,6 +213,7 @@ Result<int> status(const Invocation& call) {
   print_problems(report);
   print_nodes(report);
   print_largest_runs(report);
+  print_room_lines(report);
   print_releases(report);
   print_refusals(report);
   return 0;

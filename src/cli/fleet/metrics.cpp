@@ -69,6 +69,14 @@ constexpr auto kPartitionMetrics = std::to_array<Metric>({
     {"pages_written", "partition_written_pages_total", "Pages written to donors."},
 });
 
+constexpr auto kReplicaMetrics = std::to_array<Metric>({
+    {"quota_bytes", "replica_quota_bytes", "Cache allowed now."},
+    {"resident_bytes", "replica_resident_bytes", "Cache in use."},
+    {"committed_bytes", "replica_committed_bytes", "Far memory allocated."},
+    {"misses", "replica_misses_total", "Pages waited for from a donor."},
+    {"stall_seconds", "replica_stall_seconds_total", "Time that threads waited for farfence."},
+});
+
 constexpr Metric kPartitionWaits{"wait_seconds", "partition_wait_seconds_total",
                                  "The stall, by what the threads were doing."};
 constexpr Metric kServiceWaits{"service_wait_seconds", "host_service_wait_seconds_total",
@@ -122,6 +130,19 @@ class Exposition {
   prometheus::Registry registry_;
 };
 
+Labels with_container(Labels labels, const Json& partition) {
+  if (!partition.contains("container")) return labels;
+  for (const char* label : {"container", "pod"})
+    labels[std::string("workload_") + label] = printable(partition.value(label, ""));
+  return labels;
+}
+
+// For each process, since a sum would fall whenever one of them ends.
+void add_replica(Exposition& out, Labels labels, const Json& partition) {
+  for (const char* label : {"replica", "pid"}) labels[label] = partition.at(label).dump();
+  out.add(kReplicaMetrics, with_container(labels, partition), partition);
+}
+
 void add_host(Exposition& out, const Json& host) {
   const std::string name = printable(text_of(host, "name"));
   const Labels labels{{"host", name}};
@@ -136,19 +157,21 @@ void add_host(Exposition& out, const Json& host) {
     out.add("host_refusals_total", "Allocations, forks and starts refused.",
             {{"host", name}, {"cause", cause}}, count);
   }
+  out.add("host_runs_waiting_for_room", "Runs that stand in line for room on donors.", labels,
+          host.value("room_line", Json::array()).size());
   out.add("host_unmet_reservation_bytes", "Reserved cache that runs without series of their own lack.",
           labels, host.value("others_unmet_bytes", 0.0));
   for (const char* list : {"partitions", "ended"}) {
     for (const Json& partition : host.at(list)) {
       const Labels own{{"host", name}, {"partition", printable(text_of(partition, "name"))}};
       out.add(kPartitionMetrics, own, partition);
-      if (partition.value("class", "") == "latency")
+      if (partition.value("class", "") == "latency") {
         out.add("partition_service_processes", "Processes of the latency class.", own, 1);
+        if (partition.contains("replica")) add_replica(out, own, partition);
+      }
       if (partition.contains("container")) {
-        Labels place = own;
-        for (const char* label : {"container", "pod"})
-          place[std::string("workload_") + label] = printable(partition.value(label, ""));
-        out.add("partition_container_processes", "Paged processes in that container and pod.", place, 1);
+        out.add("partition_container_processes", "Paged processes in that container and pod.",
+                with_container(own, partition), 1);
       }
       out.add_each(kPartitionWaits, "kind", own, partition);
       out.add_miss_times(own, host.at("miss_bounds_seconds"), partition);

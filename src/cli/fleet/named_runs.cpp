@@ -37,7 +37,7 @@ void NamedRuns::rename_others(Json& report) {
       for (Json& partition : host.at(list)) {
         if (named.contains(partition.at("name"))) continue;
         partition["name"] = kOthers;
-        partition.erase("container");
+        for (const char* key : {"container", "replica"}) partition.erase(key);
       }
     }
   }

@@ -37,6 +37,8 @@ Options run_options() {
        "Its processes divide the reservation by need; otherwise one owns it"},
       choice_of("commit", "map|touch",
                 "Take donors' room when memory is mapped, or when it is written (default: the host's)"),
+      {"wait-for-room", Type::duration,
+       "If donors lack its --reserve-room, stand in line for up to this long"},
       choice_of("heap", "far|local", "With local, only what the program gets from libfarfence is far", "far"),
       choice_of("attach", "late|at-once", "With late, a process is not paged while it is small", "late"),
       // With move, the query p99 falls by up to two thirds where other work takes cores for milliseconds. It
@@ -71,6 +73,14 @@ Result<channel::RunSpec> spec_from(const Settings& settings, const std::string& 
   };
   if (settings.has("class")) {
     spec.run_class = settings.get("class") == "latency" ? channel::Class::latency : channel::Class::batch;
+  }
+  if (settings.has("wait-for-room")) {
+    const auto longest =
+        std::chrono::ceil<std::chrono::milliseconds>(settings.get<Duration>("wait-for-room"));
+    if (spec.reserve_room_bytes == 0)
+      return fail("--wait-for-room needs the size to wait for: give --reserve-room");
+    if (longest > 1000h) return fail("--wait-for-room can be 1000h at most");
+    spec.room_wait_ms = longest.count();
   }
   if (settings.has("copies")) spec.copies = std::stoul(settings.get("copies"));
   if (settings.has("commit"))

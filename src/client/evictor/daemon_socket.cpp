@@ -86,7 +86,8 @@ DaemonSocket::~DaemonSocket() {
 MaybeFailure DaemonSocket::greet(const Invitation& invitation, std::span<int> received) {
   for (;; sys(SYS_nanosleep, &kPatience, nullptr)) {
     MaybeFailure failure = greet_once(invitation, received);
-    if (!std::exchange(daemon_busy_, false)) return failure;
+    if (refusal_ != channel::Refusal::busy) return failure;
+    refusal_ = {};
     sys(SYS_close, fd_);
   }
 }
@@ -118,7 +119,7 @@ MaybeFailure DaemonSocket::await_answer(std::span<int> received) {
   const long result = sent_ < 0 ? sent_ : receive();
   const bool unheard = result == -EPIPE || result == -ECONNRESET;
   if (unheard) receive();  // A busy daemon answers and hangs up without listening.
-  daemon_busy_ = answer.refusal == channel::Refusal::busy;
+  refusal_ = answer.refusal;
   if (result == 0 || unheard)
     return Failure{FARFENCE_ERROR_UNREACHABLE, Message({"the host daemon hung up"})};
   if (result < 0) return kernel_failure("talk to the host daemon", result);

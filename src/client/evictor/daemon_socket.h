@@ -37,6 +37,7 @@ class DaemonSocket {
   void say_ready(const channel::Ready& ready, std::span<const int> descriptors);
   MaybeFailure await_answer(std::span<int> received = {});
   [[nodiscard]] channel::StripeSet stripes_received() const { return stripes_; }
+  [[nodiscard]] channel::Refusal refusal() const { return refusal_; }  // Of the last answer.
 
  private:
   MaybeFailure greet_once(const Invitation& invitation, std::span<int> received);
@@ -45,7 +46,7 @@ class DaemonSocket {
   long fd_ = -1;
   long sent_ = 0;  // As sendmsg returned it.
   channel::StripeSet stripes_ = 0;
-  bool daemon_busy_ = false;
+  channel::Refusal refusal_{};
 };
 
 }  // namespace farfence::client

@@ -113,19 +113,40 @@ bool starts_small(const channel::RunSpec& spec) {
 
 bool has_terms(const Invitation& invitation) { return !invitation.hello.spec.name.view().empty(); }
 
+using Clock = std::chrono::steady_clock;
+
+struct Greeted {
+  MaybeFailure failure;
+  channel::Refusal refusal{};
+};
+
 // A daemon leaves its socket behind, so where there is none, no daemon is restarting. It lacks one only for a
 // moment, as it makes its own.
-MaybeFailure greet_patiently(const Invitation& invitation) {
+Greeted greet_patiently(Invitation invitation, Clock::time_point in_line_since) {
   using namespace std::chrono_literals;
-  const auto began = std::chrono::steady_clock::now();
+  const auto began = Clock::now();
   for (bool has_said_so = false, had_socket = true;; std::this_thread::sleep_for(10ms)) {
-    MaybeFailure failure = DaemonSocket().greet(invitation, {});
-    if (!failure || failure->error != FARFENCE_ERROR_UNREACHABLE) return failure;
+    invitation.hello.waited_ms = (Clock::now() - in_line_since) / 1ms;
+    DaemonSocket socket;
+    const MaybeFailure failure = socket.greet(invitation, {});
+    if (!failure || failure->error != FARFENCE_ERROR_UNREACHABLE) return {failure, socket.refusal()};
     const bool has_socket = access(invitation.socket.sun_path, F_OK) == 0;
-    const auto waited = std::chrono::steady_clock::now() - began;
-    if ((!std::exchange(had_socket, has_socket) && !has_socket) || waited > 30s) return failure;
+    const auto waited = Clock::now() - began;
+    if ((!std::exchange(had_socket, has_socket) && !has_socket) || waited > 30s) return {failure};
     if (waited > 200ms && !std::exchange(has_said_so, true))
       std::fprintf(stderr, "farfence: %s; waiting for it, for up to 30 s\n", failure->reason.c_str());
+  }
+}
+
+// The daemon ends the wait.
+MaybeFailure stand_in_line(const Invitation& invitation) {
+  using namespace std::chrono_literals;
+  const auto began = Clock::now();
+  for (bool has_said_so = false;; std::this_thread::sleep_for(100ms)) {
+    const auto [failure, refusal] = greet_patiently(invitation, began);
+    if (refusal != channel::Refusal::in_line) return failure;
+    if (Clock::now() - began > 2s && !std::exchange(has_said_so, true))
+      std::fputs("farfence: waiting for room on donors; `farfence status` shows the line\n", stderr);
   }
 }
 
@@ -136,7 +157,7 @@ MaybeFailure open_run(Invitation invitation) {
   if (!failure && starts_small(spec)) failure = try_calls_of_attaching();
   invitation.hello.purpose = channel::Purpose::open_run;
   invitation.hello.standard_error = mark_of_file(STDERR_FILENO);
-  return failure || !has_terms(invitation) ? failure : greet_patiently(invitation);
+  return failure || !has_terms(invitation) ? failure : stand_in_line(invitation);
 }
 
 void invite(const Invitation& invitation, const std::string& library, const Prospect& program) {

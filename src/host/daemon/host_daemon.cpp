@@ -216,6 +216,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
 
   options.drop_outdated_changes();
   AttachWaits waits(socket->get());
+  RoomLine room_line([&](Reservations::Size size) { return fleet.reservations.outlook(size); });
   Sampler sampler(processes);
   StallWatch stalls(processes, sampler, (*threads)->pools(), fleet, caller);
   const HostParts parts{options,   public_key_of(state.identity_key()),
@@ -224,7 +225,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                         admission, processes,
                         caller,    sampler,
                         waits,     stalls,
-                        cgroups};
+                        cgroups,   room_line};
   fleet.finish_restoring();
   const auto resolver =
       net::keep_resolving(options.seed_names, [&](Address seed) { fleet.discovery.add_seed(seed); });
@@ -249,7 +250,9 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   Bell unpaged_bell;
   const auto unpaged_watcher =
       keep_ticking("unpaged", unpaged_bell, -1, [&] { return unpaged.tick(clock_now()); });
-  const auto door = Door::open(std::move(*socket), {admission, processes, cgroups, waits, runs.refusals()});
+  room_line.reopen(clock_now());
+  const auto door =
+      Door::open(std::move(*socket), {admission, processes, cgroups, waits, runs.refusals(), room_line});
   require(door);
   runs.finish_restoring();
   runs.update_records();

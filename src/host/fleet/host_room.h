@@ -34,6 +34,10 @@ class HostRoom {
   // Under the lock too. Of so much more, and all that is reserved already. Nothing while donors grow to hold
   // it.
   [[nodiscard]] std::optional<channel::Refusal> judge_reservation(size_t extents, size_t copies) const;
+  // Under the lock too. Whether they would not fit even if every donor were up and empty.
+  [[nodiscard]] bool is_too_much(uint64_t copies) const {
+    return copies / kLeastCopies > most_extents_admitted();
+  }
 
  private:
   friend class RoomClaim;
@@ -43,9 +47,6 @@ class HostRoom {
   [[nodiscard]] wire::Reserved reserved_by_others() const;
   [[nodiscard]] bool leaves_room_for_repair(const Room& room) const;
   [[nodiscard]] bool grows_to_hold(size_t copies) const;
-  [[nodiscard]] bool is_too_much(uint64_t copies) const {
-    return copies / kLeastCopies > most_extents_admitted();
-  }
   [[nodiscard]] uint64_t most_extents_admitted() const;
 
   FleetState& state_;

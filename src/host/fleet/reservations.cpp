@@ -69,6 +69,14 @@ void Reservations::share(const SharedRoom& room, const SharedRoom& configured) {
   state_.wake();
 }
 
+Reservations::Outlook Reservations::outlook(Size size) const {
+  const std::lock_guard lock(state_.mutex);
+  const auto refusal = room_.judge_reservation(size.extents(), size.copies);
+  if (refusal == Refusal::none) return Outlook::fits;
+  return refusal == Refusal::capacity && room_.is_too_much(size.extents() * size.copies) ? Outlook::never
+                                                                                         : Outlook::later;
+}
+
 uint64_t Reservations::assured(const RunRoom& room, size_t copies) const {
   const std::lock_guard lock(state_.mutex);
   return room.assured(copies);

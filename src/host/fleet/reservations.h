@@ -41,6 +41,9 @@ class Reservations {
   void configure(const SharedRoom& room, Size size);
   // Lets a run draw on a configured room too, or with null no longer.
   void share(const SharedRoom& room, const SharedRoom& configured);
+  // For a new reservation, by what the host has last heard. It asks nobody.
+  enum class Outlook { fits, later, never };
+  [[nodiscard]] Outlook outlook(Size size) const;
   // How many extents the run can count on having in all.
   [[nodiscard]] uint64_t assured(const RunRoom& room, size_t copies) const;
   [[nodiscard]] Report report(const RunRoom& room) const;

@@ -92,6 +92,9 @@ def test_top_and_the_metrics_name_the_container_and_its_pod(cluster, runc, image
     assert cluster.cli("top", "--interval", "10ms").stdout.count("graph in analytics/graph-0/store") == 2
     assert ('farfence_partition_container_processes{host="host0",partition="graph",workload_container="store",'
             'workload_pod="analytics/graph-0"} 1') in cluster.cli("metrics", "--once").stdout
+    for typed in ["store", "graph-0", "analytics/graph-0", "analytics/graph-0/store"]:
+        assert cluster.cli("explain", typed).stdout.startswith("graph on host0")
+    assert cluster.cli("explain", "ph-0", check=False).returncode != 0
     finish(sweeper)
 
 

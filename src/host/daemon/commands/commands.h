@@ -20,6 +20,7 @@ class Cache;
 class Fleet;
 class MemoryCgroups;
 class Processes;
+class RoomLine;
 class Runs;
 class Sampler;
 class StallWatch;
@@ -40,6 +41,7 @@ struct HostParts {
   const AttachWaits& attach_waits;
   const StallWatch& stalls;
   const MemoryCgroups& cgroups;
+  RoomLine& room_line;
 };
 
 admin::Json answer_command(const HostParts& host, const admin::Json& request);

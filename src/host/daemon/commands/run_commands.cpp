@@ -1,12 +1,18 @@
 #include "host/daemon/commands/run_commands.h"
 
-#include <algorithm>
+#include <absl/strings/numbers.h>
+#include <fmt/ranges.h>
 
+#include <algorithm>
+#include <ranges>
+
+#include "admin/container_names.h"
 #include "base/names.h"
 #include "host/daemon/commands/local_memory.h"
 #include "host/daemon/java_options.h"
 #include "host/daemon/processes/admission.h"
 #include "host/daemon/processes/processes.h"
+#include "host/daemon/processes/run_members.h"
 #include "host/daemon/processes/served_process.h"
 #include "host/daemon/stalls/stall_watch.h"
 
@@ -16,16 +22,53 @@ namespace {
 using admin::Json;
 using RunList = std::vector<std::shared_ptr<Run>>;
 
-RunList runs_named(const HostParts& host, const std::string& name) {
-  auto runs = host.runs.all();
-  std::erase_if(runs, [&](const auto& run) { return !same_name(host.runs.spec_of(*run).name.view(), name); });
-  return runs;
+constexpr size_t kMostReplicasNamed = 4;
+
+// Even one of its small processes will do.
+RunList runs_with_process(const HostParts& host, int pid) {
+  RunMembers members;
+  for (const auto& process : host.processes.list())
+    members[process->pid()] = process->origin().run->record.token;
+  if (!members.contains(pid)) members = find_run_members(std::move(members));
+  const auto run = members.contains(pid) ? host.runs.find(members[pid]) : nullptr;
+  return run ? RunList{run} : RunList{};
 }
 
-Json not_one_run(const RunList& runs, const std::string& name) {
+// By their own name, or else by their container's or pod's, or else by a process's number.
+RunList runs_named(const HostParts& host, const std::string& name) {
+  const auto runs_that = [&](auto fits) {
+    auto runs = host.runs.all();
+    std::erase_if(runs, [&](const auto& run) { return !fits(*run); });
+    return runs;
+  };
+  RunList runs =
+      runs_that([&](const Run& run) { return same_name(host.runs.spec_of(run).name.view(), name); });
+  if (runs.empty()) {
+    runs = runs_that([&](const Run& run) {
+      return admin::names_container(name, run.record.container.name.view(), run.record.container.pod.view());
+    });
+  }
+  int pid = 0;
+  return runs.empty() && absl::SimpleAtoi(name, &pid) ? runs_with_process(host, pid) : runs;
+}
+
+// What names that run alone.
+std::string handle_of(const HostParts& host, const Run& run) {
+  const auto& [container, pod] = run.record.container;
+  if (!pod.view().empty()) return fmt::format("{}/{}", pod.view(), container.view());
+  if (!container.view().empty()) return std::string(container.view());
+  const std::vector<int> pids = host.processes.pids_of(run);
+  return fmt::to_string(pids.empty() ? run.record.founder.pid : pids.front());
+}
+
+Json not_one_run(const HostParts& host, const RunList& runs, const std::string& name) {
   if (runs.empty())
     return admin::error(fmt::format("there is no run named '{}'; `farfence top` lists them", name));
-  return admin::error(fmt::format("{} runs are named '{}'; give each its own --name", runs.size(), name));
+  std::vector<std::string> handles;
+  for (const auto& run : runs | std::views::take(kMostReplicasNamed))
+    handles.push_back(handle_of(host, *run));
+  return admin::error(fmt::format("{} runs are named '{}'; name one by its pid or container, such as {}",
+                                  runs.size(), name, fmt::join(handles, " or ")));
 }
 
 void for_each_looks(const HostParts& host, const Run& run, auto visit) {
@@ -77,13 +120,13 @@ Json explain_run(const HostParts& host, const std::string& name) {
     Json ended = host.cache.explain_ended([&](std::string_view other) { return same_name(other, name); });
     if (!ended.is_null()) return ended;
   }
-  return runs.size() == 1 ? explain(host, *runs.front()) : not_one_run(runs, name);
+  return runs.size() == 1 ? explain(host, *runs.front()) : not_one_run(host, runs, name);
 }
 
 Json set_run(const HostParts& host, const Json& request) {
   const auto name = request.at("name").get<std::string>();
   const RunList runs = runs_named(host, name);
-  if (runs.size() != 1) return not_one_run(runs, name);
+  if (runs.size() != 1) return not_one_run(host, runs, name);
   Run& run = *runs.front();
   Admission::Change change;
   if (request.contains("reserve_bytes")) change.reserve_bytes = request["reserve_bytes"].get<uint64_t>();

@@ -4,11 +4,13 @@
 
 #include <algorithm>
 
+#include "base/names.h"
 #include "base/release.h"
 #include "host/daemon/commands/local_memory.h"
 #include "host/daemon/commands/reports.h"
 #include "host/daemon/commands/risks.h"
 #include "host/daemon/door/attach_waits.h"
+#include "host/daemon/door/room_line.h"
 #include "host/daemon/host_daemon.h"
 #include "host/daemon/processes/memory_cgroups.h"
 #include "host/daemon/processes/processes.h"
@@ -128,6 +130,17 @@ Json describe(const std::vector<Reservations::Report>& rooms) {
   return listed;
 }
 
+Json describe(const std::vector<RoomLine::Waiter>& line, Instant now) {
+  Json listed = Json::array();
+  for (const RoomLine::Waiter& waiter : line) {
+    listed.push_back({{"name", waiter.name.view()},
+                      {"pid", waiter.pid},
+                      {"wanted_bytes", waiter.bytes},
+                      {"waited_seconds", to_seconds(now - waiter.since)}});
+  }
+  return listed;
+}
+
 Json describe(const AttachWaits::Attaching& attaching, Instant now) {
   return {{"attach_wait_seconds", to_seconds(now - std::min(attaching.since, now))},
           {"attaching", attaching.run.view().empty() ? Json() : Json(attaching.run.view())}};
@@ -178,6 +191,16 @@ struct Hearing {
   std::vector<DonorReport> donors;
 };
 
+std::set<const Run*> runs_with_namesakes(const Runs& runs) {
+  std::map<std::string, std::vector<const Run*>> by_name;
+  for (const auto& run : runs.all()) by_name[plain_name(runs.spec_of(*run).name.view())].push_back(run.get());
+  std::set<const Run*> found;
+  for (const auto& [name, namesakes] : by_name) {
+    if (namesakes.size() > 1) found.insert(namesakes.begin(), namesakes.end());
+  }
+  return found;
+}
+
 // Returns the sum of their risks.
 PartitionReport add_processes(Json& status, const HostParts& host, const Hearing& hearing) {
   const auto& [unasked, donors_heard, donors] = hearing;
@@ -186,12 +209,14 @@ PartitionReport add_processes(Json& status, const HostParts& host, const Hearing
   const Processes::Census census = host.processes.census();
   status["ended"] = describe(census.ended);
   PartitionReport total;
+  const std::set<const Run*> replicas = runs_with_namesakes(host.runs);
   for (auto& [process, report] : reports_at_one_instant(census.living, host.cache)) {
     add_risks(total, report, donors, donors_heard);
     const Run& run = *process->origin().run;
     Json& entry = status["partitions"].emplace_back(describe(report));
     entry["name"] = host.runs.spec_of(run).name.view();
     name_container(entry, run);
+    if (replicas.contains(&run)) entry["replica"] = run.record.founder.pid;
     entry["copies"] = process->origin().replicas->record.copies();
     entry["donor_sets"] = report.extents_by_donors.size();
     entry["pid"] = process->pid();
@@ -236,6 +261,7 @@ void add_runs(Json& status, const HostParts& host) {
   }
   status.update(host.stalls.totals());
   status["reserved_rooms"] = describe(host.fleet.reservations.reports());
+  status["room_line"] = describe(host.room_line.waiters(clock_now()), clock_now());
   status["short_reservations"] = describe(host.cache.shortfalls());
   status["held_cache"] = Json::array();
   for (const auto& [service, holder, bytes] : host.cache.holdups())

@@ -89,7 +89,9 @@ Handshake::Outcome Handshake::admit(const channel::Hello& hello) {
         hello.release.view(), kRelease));
   }
   watched_ = host_.waits.begin_handshake({hello.spec.name, connection_.pid(), clock_now()});
-  auto run = host_.admission.join(hello, connection_.user(), connection_.pid());
+  auto run = host_.room_line.join(hello, connection_.pid(), clock_now(), [&] {
+    return host_.admission.join(hello, connection_.user(), connection_.pid());
+  });
   FARFENCE_TRY(run);
   host_.cgroups.take_in({connection_.pid(), cache_of(*run)});
   if (hello.purpose == channel::Purpose::open_run) return {};
@@ -191,7 +193,8 @@ Result<Handshake::Readiness> Handshake::receive_readiness() const {
 
 void Handshake::conclude(const Outcome& outcome) {
   if (watched_) {
-    if (!outcome && outcome.error().refusal != Refusal::invalid) {
+    if (!outcome && outcome.error().refusal != Refusal::invalid &&
+        outcome.error().refusal != Refusal::in_line) {
       host_.refusals.note((*watched_)->run.view(), outcome.error().refusal, outcome.error().reason,
                           clock_now());
     }

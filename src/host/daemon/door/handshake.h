@@ -4,6 +4,7 @@
 
 #include "host/daemon/door/attach_waits.h"
 #include "host/daemon/door/connection.h"
+#include "host/daemon/door/room_line.h"
 #include "host/daemon/processes/admission.h"
 #include "host/daemon/processes/heir.h"
 #include "host/daemon/processes/memory_cgroups.h"
@@ -21,6 +22,7 @@ class Handshake {
     MemoryCgroups& cgroups;
     AttachWaits& waits;
     RefusalLog& refusals;
+    RoomLine& room_line;
   };
 
   // `device` is /dev/userfaultfd, which lets an ordinary user's faults inside system calls be served.
