@@ -38,6 +38,9 @@ They are write-protected, so that a copy takes a frame again. The daemon looks a
 
 - A new kind of step would have been the natural order. A daemon of 0.6.1 that takes an order over reads an unknown step as a drop, and would call the dirty pages clean. So the order has no steps.
 - Each new child inherits the pages that earlier children kept, so a parent that forks in a loop would grow without end. A fork now waits while many are being taken back.
+  About one fork in four still slipped through under load, and added some 600 pages. Several in a row once took a process with a limit of 2,048 pages to 5,205. We logged why.
+  Mostly an examination had the pages unmapped, and we read "not present" as "still shared". Otherwise a write-back was 2 ms late, which passed for a lack of donors. With both mended, none of 120 forks slipped.
+  On four cores beside eight busy loops, the most pages in 30 forks fell from 3,993-4,403 to 3,497-3,599. 0.6.1 kept about 1,750, and could lose a read.
 - A parent now evicts for as long as its workers let go, and that starts further evictors. Their time made it seem to run, so it kept its part of a divided reservation for 28 s in place of 10.
   Giving one order at a time helped only on a calm machine. A reading of its time is now passed over while it has such threads.
 

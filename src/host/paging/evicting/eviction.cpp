@@ -145,6 +145,7 @@ void Eviction::enter(Examiner::Findings findings, Instant now) {
   if (findings.free.empty() && findings.held.empty()) return;
   in_vain_ = findings.free.empty();
   has_examined_ |= !in_vain_;
+  exhausted_ &= in_vain_;
   readmit(findings.free, &PagePolicy::put_back);
   pinned_.insert(pinned_.end(), findings.held.begin(), findings.held.end());
   if (!findings.held.empty()) retry_pinned_at_ = std::min(retry_pinned_at_, now + kRetryPinned);
@@ -176,6 +177,13 @@ bool Eviction::awaits_order() const {
     if (orders_[index].busy && context_.channel.orders[index].done != orders_[index].issued) return true;
   }
   return false;
+}
+
+// An outbox that has stalled is only late, for as long as its pages have donors to go to.
+bool Eviction::will_free_frames(Instant now) const {
+  if (outbox_.short_of_replicas()) return false;
+  return context_.table.count(PageState::outbox) != 0 || awaiting_outbox_ ||
+         (!short_of_replicas() && !is_stuck(now));
 }
 
 bool Eviction::awaits_process() const {

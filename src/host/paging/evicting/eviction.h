@@ -48,7 +48,7 @@ class Eviction {
   void order_examined_before_fork(Instant now);
   // Whether a fork should wait, while pages that earlier children shared are leaving.
   [[nodiscard]] bool delays_fork(Instant now) {
-    return !short_of_replicas() && !is_stuck(now) && examiner_.is_taking_many_back(now);
+    return will_free_frames(now) && examiner_.is_taking_many_back(now);
   }
 
   // None of these three may be called while busy.
@@ -77,6 +77,7 @@ class Eviction {
 
  private:
   [[nodiscard]] bool awaits_order() const;
+  [[nodiscard]] bool will_free_frames(Instant now) const;
 
   struct Victim {
     // Of its place in an order.

@@ -195,7 +195,10 @@ Instant Examiner::look_at_shared(Instant now) {
   for (size_t index = 0; index < pages.size(); ++index) {
     if (memory[index].is_present() && !memory[index].is_shared) alone.push_back(pages[index]);
   }
-  is_taking_back_ = alone.size() >= (pages.size() + 7) / 8;
+  // An examination unmaps every page in its window for a while, which says nothing of the children.
+  const size_t seen =
+      is_examining() ? std::ranges::count_if(memory, &PhysicalPage::is_present) : pages.size();
+  is_taking_back_ = alone.size() >= (seen + 7) / 8;
   const size_t frames = std::min<size_t>(context_.free_frames() / 4, alone.size());
   if (frames < alone.size()) next_shared_ = alone[frames];
   for (const Page page : std::span(alone).first(frames)) {
