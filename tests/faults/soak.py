@@ -19,16 +19,17 @@ from test_mixed_changes import Fleet, change_keys_and_delete_files
 from test_mixed_faults import hinder
 
 SECONDS = float(os.environ.get("SOAK_SECONDS", "100"))
+DONOR_MIB = 1024  # So that all the recorders and their forks fit while one donor of four drains.
 UNEQUAL = {"donors": 5, "donor_mib": [4096, 2048, 2048, 1024, 512], "domains": list("abbcd")}
 FLEETS = {
     "plain": {},
-    "roomy": {"donor_mib": 2048},
+    "roomy": {"donor_mib": 4 * DONOR_MIB},
     "slow_links": {"link": "500Mbit", "latency": "300us"},
     "small_packets": {"mtu": 1500},
     "unequal_donors": {**UNEQUAL, "watch_room": True},
     # With the first down and the fourth draining, a tenth of the last must back every fork. The rest is for repair.
     "unequal_and_roomy": {**UNEQUAL, "donor_mib": [32768, 16384, 16384, 8192, 4096], "unbacked": True},
-    "nearly_full": {"room_mib": 56},
+    "nearly_full": {"donor_mib": 512, "room_mib": 56},
     "unequal_and_full": {"donors": 5, "donor_mib": [768, 512, 512, 384, 256], "domains": list("abbcd"), "room_mib": 56},
     "small_caches": {"cache": "16M"},
 }
@@ -96,7 +97,7 @@ def disturb(rig, dice, working):
 @pytest.mark.parametrize("fleet", FLEETS)
 @pytest.mark.parametrize("seed", map(int, os.environ.get("SOAK_SEEDS", "1").split()))
 def test_soak(make_rig, seed, fleet):
-    options = {"donors": 4, "hosts": 2, "polling_cores": 2, **FLEETS[fleet]}
+    options = {"donors": 4, "donor_mib": DONOR_MIB, "hosts": 2, "polling_cores": 2, **FLEETS[fleet]}
     execute(["ip", "link", "set", "lo", "mtu", options.pop("mtu", 65536)])
     room_mib, watch_room = options.pop("room_mib", None), options.pop("watch_room", False)
     rig = make_rig(**options)
@@ -136,7 +137,7 @@ def test_soak(make_rig, seed, fleet):
 
 @pytest.mark.parametrize("seed", map(int, os.environ.get("SOAK_SEEDS", "1").split()))
 def test_soak_with_changes(own_network, make_cluster, seed):
-    rig = make_cluster(Fleet, donors=5, hosts=2, polling_cores=2)
+    rig = make_cluster(Fleet, donors=5, donor_mib=DONOR_MIB, hosts=2, polling_cores=2)
     with Runc(rig) as runc:
         working = [recorder.do("work") for recorder in [*start_recorders(rig), boxed_recorder(rig, runc)]]
         dice = random.Random(seed)
