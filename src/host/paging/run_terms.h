@@ -53,6 +53,10 @@ struct RunTerms {
   // Speeds up scans that a link holds back. It is off because it costs the host's cores, and lengths tell
   // something of the contents. Turn it on for batch runs where that does no harm: journal/compression.md.
   std::atomic<bool> compress = false;
+  // Spares a sixth of memcached's write-backs, and most of Python's. It is off because donors then learn
+  // whether a write changed anything. Turn it on where their links are the limit, and no stranger chooses
+  // what is written over a secret: journal/unchanged-pages.md.
+  std::atomic<bool> skips_unchanged = false;
   std::atomic<bool> looks_ahead = false;
   std::atomic<channel::Commit> commit{};  // Unstated if only the library allocates.
   std::atomic<uint64_t> process_limit_extents = kArenaExtents;
