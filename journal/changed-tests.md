@@ -47,3 +47,17 @@ We first tried the time until the writer has made room, which ranged from 0.9 to
 
 **Wrong guesses.** Other tests take a refusal from the last line of the host's log, but a copied state and a taken port are refused before any donor is called.
 A forgotten donor's expected failure looked like a race with gossip, and showed in 23 runs of 23.
+
+## With the successor, the page of zeros and looking ahead
+
+A second reader went through the tests that those changed.
+
+| Test | Verdict |
+|---|---|
+| Those that protected pages, or read unwritten ones, to push pages out | As strict. They now use `MADV_PAGEOUT` or a write |
+| Those that end or signal a host daemon | As strict, for a daemon with a supervisor. Every test now also fails on a takeover that it did not ask for |
+| `test_stuck_processes.py`, `test_long_waits.py` | The same demands, but without a successor, so they no longer run the default |
+| `test_assistants.py`, `test_malloc_settings.py` | As strict, for the new behaviour |
+| `FirstTouches` in the cache's simulator | **Looser** for dense memory, where one touch in 15 may fault, for one in 64. That is the price of filling less on a guess. Stricter for sparse memory, by a factor of 13 |
+| The behaviour cases' limit of 140 s, for 60, and the looks' 240 s, for 30 | **Looser in time.** They are there to end a hang, and judge no wait |
+| The soak's donors have 1 GiB, for 512 MiB | As strict: no refusal is excused. With four more recorders than before, forks were refused while a donor drained |

@@ -126,3 +126,6 @@ The benchmark of a Java service could fill its donors, since the JVM commits 470
 `test_a_wrong_path_harms_nothing` waits for 20,000 guessed pages, and at a load of 110 about 220 come a second. It now waits for up to four minutes.
 
 The repair from a forger once took over 60 s in a full run. Under load the whole test takes up to 33 s, and passed 24 times of 24, before and after the changes to the link. The cause was not traced, a stuck repair is not excluded, and the test is unchanged.
+
+`test_a_child_whose_copies_all_come_from_a_forger_does_not_wait` once waited in vain for its repair. By the log, the host had made a copy on the new donor and read it back before it missed the dead one.
+It had thus found the forgery, and rightly kept the dead donor's copies. The set-up now waits until that donor is down. Three ways to force the race did not, so this cause is inferred.

@@ -114,6 +114,7 @@ def test_a_child_whose_copies_all_come_from_a_forger_does_not_wait(make_rig):
     assert next_line(program) == "ready"
     forge_at_donor0(rig, every=128)
     rig.kill("donor1")
+    await_down(rig, "donor1")  # A copy that is made sooner may be read back, which would show the forgery.
     rig.add_donor(192, domain="donor1")
     wait_until(lambda: copies_on(rig, "donor1") == 0, PATIENCE, what="repair from the forger")
     assert ask(program, "fork") == "forked"
