@@ -244,6 +244,7 @@ struct Nudges {
   // By the daemon: what the thread waits for, written as a hint is. The thread zeroes it.
   struct alignas(64) Answer {
     std::atomic<uint32_t> word;
+    std::atomic<uint64_t> left_at;  // By the thread: the time-stamp counter when it last stopped waiting.
   };
 
   [[nodiscard]] static Page page_in(uint32_t answer) { return (answer & ~kHintForWrite) - 1; }
@@ -387,6 +388,9 @@ struct Channel {
   std::atomic<int>& nudged_thread(uint32_t slot) { return nudge_table(slot).threads[slot % kNudgeSlots]; }
   std::atomic<uint32_t>& nudge_answer(uint32_t slot) {
     return nudge_table(slot).answers[slot % kNudgeSlots].word;
+  }
+  std::atomic<uint64_t>& nudge_left_at(uint32_t slot) {
+    return nudge_table(slot).answers[slot % kNudgeSlots].left_at;
   }
 
   alignas(64) std::atomic<uint32_t> evictor_bell;

@@ -164,5 +164,6 @@ farfence_unit_test(ended_counts_test SOURCES daemon/processes/ended_counts_test.
 farfence_unit_test(memory_cgroups_test SOURCES daemon/processes/memory_cgroups_test.cpp daemon/sampler/readings_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(spin_allowance_test SOURCES daemon/arena/crowding_test.cpp daemon/arena/spin_allowance_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(paused_threads_test SOURCES daemon/arena/paused_threads_test.cpp daemon/arena/thread_mover_test.cpp LIBRARIES farfence_host)
-farfence_unit_test(waits_test SOURCES daemon/arena/report_delay_test.cpp paging/run_waits_test.cpp LIBRARIES farfence_pager)
+farfence_unit_test(waits_test SOURCES daemon/arena/report_delay_test.cpp daemon/stalls/trip_estimate_test.cpp
+  paging/run_waits_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(tender_test SOURCES daemon/processes/tender_test.cpp LIBRARIES farfence_host)

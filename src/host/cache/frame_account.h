@@ -21,8 +21,8 @@ struct FrameUsage {
   uint64_t written = 0;         // Pages that hold something, here or on donors.
   uint64_t total_admitted = 0;  // Pages brought in, for any reason.
   uint64_t total_misses = 0;    // Pages that a thread waited for from a donor.
-  Duration total_stall{};       // Summed over those misses.
-  // Summed over other waits: those that come with misses, and those that no size of cache would spare it.
+  Duration total_stall{};       // Summed over those misses, from each request until its page came.
+  // Summed over all other waits: those that come with misses, and those that no size of cache would spare it.
   Duration total_beside_misses{};
   Duration total_at_any_size{};
   bool has_assistants = false;  // Further evictors, whose processor time passes for the program's.

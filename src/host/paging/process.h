@@ -15,6 +15,8 @@
 
 namespace farfence::host {
 
+inline constexpr Duration kUsualTrip = 20us;
+
 struct Fault {
   Page page = 0;
   bool write = false;
@@ -103,8 +105,13 @@ class Surroundings {
   virtual void wake_caller() = 0;  // The mailbox has an answer.
   virtual void stop_process(std::string_view reason) = 0;
 
+  // For what must be dated by its end. All else takes the time that its caller was told.
+  [[nodiscard]] virtual Instant read_clock() const { return clock_now(); }
   // Some process has ended whose copies may not have been released yet.
   [[nodiscard]] virtual bool has_ends_to_tend() const { return false; }
+  // Takes the time that has been counted for all faults so far, and returns the part of each that the daemon
+  // cannot time.
+  [[nodiscard]] virtual Duration trip_after(Duration /*counted*/) { return kUsualTrip; }
   // As the kernel counts them, with its copies on write.
   [[nodiscard]] virtual uint64_t page_faults() const { return 0; }
   // What is mapped there, in runs that each lie in one extent. Nothing if the process cannot be examined.

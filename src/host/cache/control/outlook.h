@@ -16,7 +16,8 @@ class Outlook {
     double whole = 0;    // The frames that would hold all its pages.
     double counted = 0;  // Misses.
     double gauged = 0;   // Those of them that the curve is about.
-    // Seconds of other waits: see FrameUsage.
+    // Seconds of waiting: see FrameUsage.
+    double fetching = 0;
     double beside_misses = 0;
     double at_any_size = 0;
     double seconds_per_miss = 0;

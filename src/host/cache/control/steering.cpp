@@ -14,7 +14,7 @@ constexpr double kMissesRemembered = 100'000;
 // A process is taken to have at least as many threads as keep it running for this part of its stalls.
 constexpr double kLeastRunningPerStall = 0.25;
 constexpr double kLeastRunningPerWait = 0.02;  // For `explain`, which so gives at most about 50.
-// The daemon does not time the fault, the thread's waking, or the eviction that follows.
+// Quotas go by these, since the measured waits change with the machine's load.
 constexpr double kSpinningWaitPerTimedWait = 2;
 constexpr double kSleepingWaitPerTimedWait = 3;
 
@@ -96,6 +96,7 @@ std::vector<Account::Stalls> Steering::update_miss_time() {
     for (Account* account : steered.accounts) {
       const Account::Stalls stalls = account->take_stalls();
       sum.misses += stalls.misses;
+      sum.time += stalls.time;
       sum.beside_misses += stalls.beside_misses;
       sum.at_any_size += stalls.at_any_size;
       if (account->gauge().behaviour() == Behaviour::scanning) continue;  // It waits for whole batches.
@@ -146,6 +147,7 @@ void Steering::measure(SteeredRun& steered, const Account::Stalls& stalls, Durat
                    {.length = elapsed,
                     .counted = static_cast<double>(stalls.misses),
                     .gauged = stall / seconds_per_miss_ * to_seconds(elapsed),
+                    .fetching = to_seconds(stalls.time),
                     .beside_misses = to_seconds(stalls.beside_misses),
                     .at_any_size = to_seconds(stalls.at_any_size)},
                    steered.tenant.measured.hull().times(unstalled / seconds_per_miss_));
@@ -165,10 +167,10 @@ void Steering::measure_slowdown(SteeredRun& steered, Outlook::Epoch epoch, const
 
   for (const Account* account : steered.accounts) epoch.frames += account->allowance();
   epoch.whole = steered.tenant.whole;
-  epoch.seconds_per_miss = whole_wait * seconds_per_miss_;
+  epoch.seconds_per_miss = epoch.counted != 0 ? epoch.fetching / epoch.counted : seconds_per_miss_;
   // Faults and eviction take the kernel's time, so only the rest is surely the program's own work.
-  const double missing = epoch.counted * seconds_per_miss_ / seconds;
-  const double waiting = whole_wait * missing + (epoch.beside_misses + epoch.at_any_size) / seconds;
+  const double missing = epoch.fetching / seconds;
+  const double waiting = missing + (epoch.beside_misses + epoch.at_any_size) / seconds;
   const double in_program = to_seconds(steered.user_use.take(user_clock_, steered.pids)) / seconds;
   const double spinning = steered.tenant.latency ? missing : 0;
   epoch.running = std::max({1 - waiting, in_program - spinning, kLeastRunningPerWait * waiting});

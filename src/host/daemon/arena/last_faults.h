@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <span>
 
 #include "base/spinning_mutex.h"
@@ -18,7 +19,10 @@ class LastFaults {
     if (faults.empty()) return;
     const std::lock_guard lock(mutex_);
     for (const Fault& fault : faults) pages_[fault.thread] = fault.page;
+    total_.store(total_ + faults.size(), std::memory_order_relaxed);
   }
+
+  [[nodiscard]] uint64_t total() const { return total_; }
 
   // Those since the last call.
   ByThread take() {
@@ -31,6 +35,7 @@ class LastFaults {
  private:
   SpinningMutex mutex_;
   ByThread pages_;
+  std::atomic<uint64_t> total_ = 0;
 };
 
 }  // namespace farfence::host

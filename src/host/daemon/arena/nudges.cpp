@@ -120,6 +120,7 @@ void Nudges::read_fault(Seat& seat, std::vector<Fault>& faults, Instant now) {
   Counter& counter = seat.counter;
   const std::optional<FaultSamples::Sample> sample = seat.samples.take();
   if (!sample || !counter.fd) return;
+  time_last_spin(seat, sample->time, now);
   const uint32_t answer = answer_for(sample->address);
   const Instant last_used_at = seat.used_at.exchange(now);
   judge(counter, sample->address, answer, now);
@@ -136,6 +137,23 @@ void Nudges::read_fault(Seat& seat, std::vector<Fault>& faults, Instant now) {
                     .instruction = sample->instruction,
                     .read_at = now,
                     .unread = now - std::clamp(sample->time, std::min(last_used_at, now), now)});
+}
+
+// It counts only if it ended between its own fault and the next.
+void Nudges::time_last_spin(Seat& seat, Instant next_fault, Instant now) {
+  const Instant began = std::exchange(seat.counter.last_fault, next_fault);
+  const Instant left = now - time_of_own_wait(__rdtsc() - channel_.nudge_left_at(seat.counter.slot));
+  if (began < left && left < next_fault) seat.spins.add(left - began);
+}
+
+TimedFaults Nudges::take_spins() {
+  TimedFaults all;
+  for (const auto& seat : seats()) {
+    const std::lock_guard lock(seat->mutex);
+    all.count += seat->spins.count;
+    all.sum += std::exchange(seat->spins, {}).sum;
+  }
+  return all;
 }
 
 bool Nudges::is_late(const Seat& seat) const {

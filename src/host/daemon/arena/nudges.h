@@ -15,6 +15,7 @@
 #include "host/daemon/arena/fault_samples.h"
 #include "host/daemon/arena/spin_allowance.h"
 #include "host/daemon/arena/thread_mover.h"
+#include "host/daemon/stalls/trip_estimate.h"
 #include "host/paging/process.h"
 
 namespace farfence::host {
@@ -36,6 +37,8 @@ class Nudges {
   // A thread sleeps in a fault. `tid` is as its own process knows it.
   void on_sleeping_fault(int tid, Instant now);
   void set_watched(bool watched);
+  // The faults through which threads have spun since the last call, as long as they were for the threads.
+  TimedFaults take_spins();
 
   // Whether to call maintain. It says so once.
   bool take_upkeep_wanted() { return upkeep_wanted_ && upkeep_wanted_.exchange(false); }
@@ -57,6 +60,7 @@ class Nudges {
     uint32_t last_answer = 0;
     uint32_t last_core = 0;
     Instant muted_until{};
+    Instant last_fault = kNever;
   };
 
   // A place for one counter after another. Workers that serve different threads share no lock.
@@ -65,6 +69,7 @@ class Nudges {
     FaultSamples samples{};
     SpinningMutex mutex{};  // Taken after `mutex_`.
     Counter counter{};      // It is replaced only under both.
+    TimedFaults spins{};
     std::atomic<Instant> used_at{};
     std::atomic<uint32_t> slot = 0;  // The counter's.
     std::atomic<Instant> late_from = kNever;
@@ -77,6 +82,7 @@ class Nudges {
   [[nodiscard]] bool has_its_thread(const Counter& counter) const;
   void read_reported_faults(std::vector<Fault>& faults, Instant now);
   void read_fault(Seat& seat, std::vector<Fault>& faults, Instant now);
+  void time_last_spin(Seat& seat, Instant next_fault, Instant now);
   [[nodiscard]] bool is_late(const Seat& seat) const;
   void help_late_thread(Seat& seat, Instant now);
   void start_polling(Seat& seat);

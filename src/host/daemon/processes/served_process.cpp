@@ -113,6 +113,17 @@ void ServedProcess::free_outbox_memory(uint32_t first_slot, uint32_t slots) {
             static_cast<off_t>(size_t{slots} * kPageBytes));
 }
 
+Duration ServedProcess::trip_after(Duration counted) {
+  counted_for_faults_.store(counted, std::memory_order_relaxed);
+  return trip_;
+}
+
+TripEstimate::Totals ServedProcess::fault_totals() const {
+  return {.faults = origin_.link.channel().statistics.faults,
+          .sleeps = last_faults_.total(),
+          .counted = counted_for_faults_};
+}
+
 uint64_t ServedProcess::page_faults() const { return faults_completed(fmt::format("/proc/{}", pid_.load())); }
 
 std::optional<std::vector<ResidentRun>> ServedProcess::resident(PageRange pages) {

@@ -10,6 +10,7 @@
 #include "host/daemon/processes/client.h"
 #include "host/daemon/processes/runs.h"
 #include "host/daemon/processes/unserved_arenas.h"
+#include "host/daemon/stalls/trip_estimate.h"
 #include "host/paging/calls/inheritance.h"
 
 namespace farfence::host {
@@ -94,6 +95,9 @@ class ServedProcess final : private Surroundings, private FaultSource {
   void trim_record() { partition_->trim_record(); }
   [[nodiscard]] const FrameAccount& frames() const { return *membership_.frames; }
   LastFaults::ByThread take_last_faults() { return last_faults_.take(); }
+  [[nodiscard]] TripEstimate::Totals fault_totals() const;
+  TimedFaults take_spins() { return nudges_.take_spins(); }
+  void set_trip(Duration trip) { trip_ = trip; }
   size_t count_unread_reports() {
     return report_delay_.look(clock_now(), [&] { return origin_.arena->unread_reports(); });
   }
@@ -127,6 +131,7 @@ class ServedProcess final : private Surroundings, private FaultSource {
   void stop_expecting_child(uint64_t ticket) override;
   [[nodiscard]] bool has_ends_to_tend() const override { return host_.nursery.has_ends_to_tend(); }
   [[nodiscard]] bool is_stopping() const override { return host_.nursery.is_stopping(); }
+  [[nodiscard]] Duration trip_after(Duration counted) override;
   [[nodiscard]] uint64_t page_faults() const override;
   [[nodiscard]] std::optional<std::vector<ResidentRun>> resident(PageRange pages) override;
   [[nodiscard]] std::vector<PhysicalPage> memory_of(std::span<const Page> pages) const override;
@@ -150,6 +155,8 @@ class ServedProcess final : private Surroundings, private FaultSource {
   Nudges nudges_{origin_.link.channel(), origin_.arena->address_of(0)};
   alignas(64) ReportDelay report_delay_;
   alignas(64) LastFaults last_faults_;
+  alignas(64) std::atomic<Duration> counted_for_faults_{};
+  std::atomic<Duration> trip_ = kUsualTrip;
   PooledPartition pooled_{host_.threads.pools(), origin_.run->terms};
   Membership membership_;
   std::optional<Partition> partition_;

@@ -40,14 +40,31 @@ void ProcessWaits::look(ServedProcess& process, Instant now) {
       accesses_.empty() ? origin.arena->with_reports() | channel::only(0) : origin.arena->stripes();
   const bool any_sleeps = has_sleepers(*origin.arena, stripes);
   faults_.observe(any_sleeps, channel.statistics.faults);
-  look_at_threads(process, any_sleeps, now);
+  const LastFaults::ByThread reported = process.take_last_faults();
+  look_at_threads(process, reported, any_sleeps, now);
   calm_at = std::min(now, longest(process, {}, now).since);
+  review_trip(process, reported);
+}
+
+// One thread is timed for as long as it goes on sleeping in faults.
+void ProcessWaits::review_trip(ServedProcess& process, const LastFaults::ByThread& reported) try {
+  const uint64_t arena = process.origin().arena->address_of(0);
+  const TimedFaults sleeps = sleep_timer_ ? sleep_timer_->take(arena) : TimedFaults();
+  process.set_trip(trip_.review(process.fault_totals(), process.take_spins(), sleeps));
+  if (reported.contains(timed_thread_)) return;
+  sleep_timer_.reset();
+  timed_thread_ = reported.empty() ? 0 : reported.begin()->first;
+  if (timed_thread_ == 0) return;
+  auto timer = std::make_shared<SleepTimer>();
+  if (timer->start(process.pid(), outer_tid(process.pid(), timed_thread_))) sleep_timer_ = std::move(timer);
+} catch (const std::bad_alloc&) {  // The daemon is out of mappings.
+  timed_thread_ = 0;
 }
 
 // Finds a thread whose fault keeps recurring, or that sleeps on while others are served. Only those that have
 // not moved on to another page cost a look at /proc.
-void ProcessWaits::look_at_threads(ServedProcess& process, bool any_sleeps, Instant now) {
-  const LastFaults::ByThread reported = process.take_last_faults();
+void ProcessWaits::look_at_threads(const ServedProcess& process, const LastFaults::ByThread& reported,
+                                   bool any_sleeps, Instant now) {
   std::map<int, Access> earlier = std::exchange(accesses_, {});
   for (const auto& [thread, page] : reported) accesses_[thread].page = page;
   lasting_.clear();

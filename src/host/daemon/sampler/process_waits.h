@@ -1,11 +1,14 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "channel/channel.h"
+#include "host/daemon/arena/last_faults.h"
 #include "host/daemon/sampler/stillness.h"
+#include "host/daemon/stalls/sleep_timer.h"
 #include "host/paging/wait.h"
 
 namespace farfence::host {
@@ -30,7 +33,9 @@ class ProcessWaits {
     std::string task;  // The thread's folder in /proc.
   };
 
-  void look_at_threads(ServedProcess& process, bool any_sleeps, Instant now);
+  void look_at_threads(const ServedProcess& process, const LastFaults::ByThread& reported, bool any_sleeps,
+                       Instant now);
+  void review_trip(ServedProcess& process, const LastFaults::ByThread& reported);
   [[nodiscard]] Wait oldest_access(const channel::Holds& holds, Wait reported, Instant now) const;
 
   Instant first_look_ = kNever;
@@ -40,6 +45,9 @@ class ProcessWaits {
   Stillness faults_;  // Threads sleep, and no report is read.
   std::map<int, Access> accesses_;
   std::vector<Access> lasting_;  // Those that two looks have found unfinished, the oldest first.
+  TripEstimate trip_;
+  std::shared_ptr<SleepTimer> sleep_timer_;
+  int timed_thread_ = 0;
 };
 
 }  // namespace farfence::host

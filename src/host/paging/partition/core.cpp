@@ -58,7 +58,10 @@ void PartitionCore::publish(Instant now) {
   context.usage.total_written = context.write_protect_faults;
   context.usage.written = context.table.written_pages();
   const StallTimes stalls = context.stalls.read();
-  context.usage.total_beside_misses = stalls.of(StallKind::first_write) + stalls.of(StallKind::recall);
+  const Duration in_paging = context.miss_times.sum + stalls.of(StallKind::miss_trip) +
+                             stalls.of(StallKind::first_write) + stalls.of(StallKind::recall);
+  context.stalls.set_trip(context.surroundings.trip_after(in_paging + stalls.of(StallKind::first_touch)));
+  context.usage.total_beside_misses = in_paging - context.usage.total_stall;
   context.usage.total_at_any_size = stalls.of(StallKind::first_touch) + stalls.of(StallKind::call);
   context.frames.report(context.usage);
   context.review_scanning();
