@@ -20,6 +20,7 @@ struct Actor {
   Instant clock;
   Instant next_request;
   uint64_t touches = 0;
+  Duration waited{};
 };
 
 class SimProgram {
@@ -54,13 +55,16 @@ class SimProgram {
   // Of the first process, which stands for all.
   [[nodiscard]] int pid() const { return pid_; }
   [[nodiscard]] Duration processor_time() const {
-    return think_time_ * static_cast<int64_t>(progress().touches * program_.threads);
+    const bench::Progress done = progress();
+    const Duration spun = program_.slowdown != 0 ? done.waited : Duration();
+    return think_time_ * static_cast<int64_t>(done.touches * program_.threads) + spun;
   }
   [[nodiscard]] host::CacheRun& run() const { return *run_; }
   [[nodiscard]] bench::Progress progress() const {
     bench::Progress sum;
     for (const Actor& actor : actors_) {
       sum.touches += actor.touches;
+      sum.waited += actor.waited;
       sum.fetched += actor.process.fetched();
       sum.quota += actor.process.account().target();
     }
@@ -72,7 +76,10 @@ class SimProgram {
     for (; actor.clock < end; ++actor.touches) {
       if (program_.buffer_pages > 0 && actor.clock >= actor.next_request) serve_request(actor);
       const Page page = actor.pattern(actor.clock - filled_at_);
-      actor.clock += think_time_ + actor.process.touch(page, actor.clock) / program_.threads;
+      const Duration wait = actor.process.touch(page, actor.clock);
+      actor.waited += wait;
+      actor.clock += think_time_ + wait / program_.threads +
+                     bench::rest_after(program_, think_time_, actor.clock - filled_at_);
     }
   }
 
@@ -110,7 +117,8 @@ class SimHost final : public bench::Testbed {
           cache_->open_run({.name = Name::from(program.name),
                             .reserve_bytes = program.reserve_frames * kPageBytes,
                             .limit_bytes = program.limit_frames * kPageBytes,
-                            .run_class = program.latency ? channel::Class::latency : channel::Class::batch},
+                            .run_class = program.latency ? channel::Class::latency : channel::Class::batch,
+                            .slowdown_thousandths = static_cast<uint32_t>(std::lround(program.slowdown * 1000))},
                            {}, now_));
       while (!must(run->reservation_in_hand())) run_for(kSlice);
       programs_.emplace_back(program, std::move(run), ++last_pid_, now_);

@@ -69,6 +69,8 @@ const std::vector<QuotaCase>& quota_cases() {
       {"varied", "The same with more kinds of service, and up to eight jobs", services_among_many_jobs},
       {"gainers", "Jobs that do gain from frames, beside a service", jobs_that_gain},
       {"turns", "Jobs that fit the cache only one at a time", jobs_that_thrash_together},
+      {"goals", "Services that state a slowdown, beside a scan and a job that wants every frame",
+       services_with_goals},
       {"settling", "How long quotas take to settle after a start, and after a hot set moves", time_to_settle},
       {"twins", "Two loops that each need three quarters of the cache", twin_loops},
       {"steady", "48 mixed processes under steady load", steady_crowd},

@@ -53,6 +53,7 @@ Findings services_of_shuffled_shapes(const Experiment& experiment);
 Findings services_among_many_jobs(const Experiment& experiment);
 Findings jobs_that_gain(const Experiment& experiment);
 Findings jobs_that_thrash_together(const Experiment& experiment);
+Findings services_with_goals(const Experiment& experiment);
 Findings time_to_settle(const Experiment& experiment);
 Findings twin_loops(const Experiment& experiment);
 Findings steady_crowd(const Experiment& experiment);

@@ -19,6 +19,7 @@ namespace {
 // Thinking is sleeping, so that 48 programs need few cores. Batches keep the wake-ups rare.
 constexpr std::chrono::duration<double> kThinkTime = 4ms;
 constexpr Duration kScoreInterval = 50ms;
+constexpr Duration kLongestHit = 5us;
 
 class PatternReader final : public CheckedPages {
  public:
@@ -32,19 +33,35 @@ class PatternReader final : public CheckedPages {
 
   void query(Worker& worker) override {
     const Duration time = clock_now() - start_;
-    for (uint32_t i = 0; i < batch_; ++i) {
+    const auto touch_next = [&] {
       const Page page = patterns_[worker.index()](time);
       worker.expect(touch(page, worker.draw_intent(program_.writes)), &pages()[page]);
-    }
+    };
+    const bool computes = program_.slowdown != 0;
+    for (uint32_t i = 0; i < batch_; ++i) computes ? compute_with(touch_next) : touch_next();
     touches_ += batch_;
-    std::this_thread::sleep_for(std::chrono::duration<double>(batch_ * program_.threads / program_.rate));
+    const Duration thought = batch_ * think_time_;
+    std::this_thread::sleep_for(computes ? rest_after(program_, thought, time) : thought);
   }
 
   [[nodiscard]] uint64_t touches() const { return touches_; }
+  [[nodiscard]] Duration waited() const { return Duration(waited_); }
 
  private:
+  // A hit is part of the thinking.
+  void compute_with(auto touch_next) {
+    const Instant began = clock_now();
+    touch_next();
+    const Duration took = clock_now() - began;
+    const Duration wait = took > kLongestHit ? took : Duration();
+    waited_ += wait.count();
+    while (clock_now() < began + wait + think_time_) continue;
+  }
+
   const Program& program_;
   std::atomic<uint64_t> touches_;
+  std::atomic<Duration::rep> waited_;
+  Duration think_time_{std::llround(1e9 * program_.threads / program_.rate)};
   uint32_t batch_;
   std::vector<Pattern> patterns_;
   Instant start_ = clock_now();
@@ -92,10 +109,12 @@ void play(const std::string& program_as_json) {
          farfence_get_statistics(&statistics) == FARFENCE_OK) {
     // The touches with the misses, so that both are of one instant.
     const Progress before =
-        std::exchange(scored, {reader.touches(), statistics.pages_read, statistics.quota_bytes / kPageBytes});
+        std::exchange(scored, {reader.touches(), statistics.pages_read, statistics.quota_bytes / kPageBytes,
+                               reader.waited()});
     board.touches += scored.touches - before.touches;
     board.fetched += scored.fetched - before.fetched;
     board.quota_frames += scored.quota - before.quota;
+    board.waited += (scored.waited - before.waited).count();
     board.filled = true;
     std::this_thread::sleep_for(kScoreInterval);
   }

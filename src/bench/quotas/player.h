@@ -13,6 +13,7 @@ struct Scoreboard {
   std::atomic<uint64_t> touches;
   std::atomic<uint64_t> fetched;
   std::atomic<uint64_t> quota_frames;
+  std::atomic<Duration::rep> waited;
 };
 
 inline constexpr int kScoreboardFd = 3;

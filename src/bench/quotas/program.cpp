@@ -12,6 +12,10 @@ namespace {
 constexpr double kHotShare = 0.97;
 constexpr uint64_t kTouchesPerHotPage = 36;
 
+bool is_odd(double period, Duration time) {
+  return period > 0 && static_cast<uint64_t>(to_seconds(time) / period) % 2 == 1;
+}
+
 class Toucher {
  public:
   Toucher(const Program& program, uint32_t thread)
@@ -52,9 +56,7 @@ class Toucher {
  private:
   [[nodiscard]] uint32_t rows() const { return program_.pages / program_.columns; }
 
-  [[nodiscard]] bool has_swung(Duration time) const {
-    return program_.period > 0 && static_cast<uint64_t>(to_seconds(time) / program_.period) % 2 == 1;
-  }
+  [[nodiscard]] bool has_swung(Duration time) const { return is_odd(program_.period, time); }
 
   Page zipf(uint32_t pages) {
     const double power = 1 - program_.exponent;
@@ -88,6 +90,11 @@ class Toucher {
 };
 
 }  // namespace
+
+Duration rest_after(const Program& program, Duration busy, Duration time) {
+  return is_odd(program.load_period, time) ? std::chrono::round<Duration>(busy * (1 / program.low_load - 1))
+                                           : Duration();
+}
 
 Pattern make_pattern(const Program& program, uint32_t thread) { return Toucher(program, thread); }
 

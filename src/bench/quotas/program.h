@@ -40,6 +40,10 @@ struct Program {
   uint32_t columns = 1;
   uint32_t workers = 0;       // Forked once it is filled. They do the touching, and it waits.
   uint32_t buffer_pages = 0;  // Mapped, filled and unmapped for each request.
+  // If it has a goal, it thinks by computing. Every `load_period` it swaps full load for `low_load`.
+  double slowdown = 0;
+  double load_period = 0;
+  double low_load = 1;
   uint64_t seed = 0;
 
   uint64_t reserve_frames = 0;
@@ -47,9 +51,12 @@ struct Program {
   bool latency = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Program, shape, pages, rate, hot, other_hot, period, exponent, threads,
-                                   writes, columns, workers, buffer_pages, seed)
+                                   writes, columns, workers, buffer_pages, slowdown, load_period, low_load, seed)
 
 inline constexpr Duration kRequestInterval = 20ms;
+
+// How long a thread rests after working for `busy`, given the time since the program was filled.
+Duration rest_after(const Program& program, Duration busy, Duration time);
 
 // The next page that one thread touches, given the time since the program was filled.
 using Pattern = std::function<Page(Duration)>;

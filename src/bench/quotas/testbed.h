@@ -12,6 +12,7 @@ struct Progress {
   uint64_t touches = 0;
   uint64_t fetched = 0;  // Pages read from donors, on demand or ahead.
   uint64_t quota = 0;    // In frames, now.
+  Duration waited{};     // For pages, by all threads of a program that has a goal.
 };
 
 // One host, real or simulated.

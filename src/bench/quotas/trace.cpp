@@ -35,6 +35,11 @@ double Trace::miss_ratio(size_t program, uint64_t from_touch, uint64_t to_touch)
   return misses_per_touch(from->at(program), std::max(nearest(to_touch), from + 1)->at(program));
 }
 
+double Trace::slowdown(size_t index, const Program& program) const {
+  const auto touches = static_cast<double>(last(index).touches - first(index).touches);
+  return 1 + to_seconds(last(index).waited - first(index).waited) / (touches * program.threads / program.rate);
+}
+
 double Trace::frames_moved() const {
   double change = 0;
   for (size_t epoch = 1; epoch < readings_.size(); ++epoch) {

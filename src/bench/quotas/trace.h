@@ -23,6 +23,8 @@ class Trace {
   [[nodiscard]] double miss_ratio(size_t program) const;
   // Between two counts of the program's touches since its start.
   [[nodiscard]] double miss_ratio(size_t program, uint64_t from_touch, uint64_t to_touch) const;
+  // Of a program that has a goal.
+  [[nodiscard]] double slowdown(size_t index, const Program& program) const;
   [[nodiscard]] const Progress& first(size_t program) const { return readings_.front().at(program); }
   [[nodiscard]] const Progress& last(size_t program) const { return readings_.back().at(program); }
   // The mean, over epochs, of the frames that changed hands.

@@ -2,9 +2,11 @@ add_library(farfence_cache STATIC
   account.cpp
   cache.cpp
   control/controller.cpp
+  control/goal.cpp
   control/outlook.cpp
   control/steering.cpp
   control/steering_explain.cpp
+  control/steering_goals.cpp
   control/turns.cpp
   curve/curve.cpp
   curve/gauge.cpp

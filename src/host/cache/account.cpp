@@ -136,12 +136,18 @@ uint64_t Account::pages_shared() const {
   return member_.is_copy() ? minus_or_zero(std::max(held(), member_.shared()), own) : 0;
 }
 
-Account::Stalls Account::take_stalls() {
-  const Stalls before =
-      std::exchange(taken_, {total_misses_, total_stall_, total_beside_misses_, total_at_any_size_});
-  return {taken_.misses - before.misses, taken_.time - before.time,
-          taken_.beside_misses - before.beside_misses,
-          std::max(taken_.at_any_size - before.at_any_size, Duration{})};
+Account::Stalls Account::take_stalls(Reader reader) {
+  const Stalls now{total_misses_, total_stall_, total_beside_misses_, total_at_any_size_};
+  const Stalls before = std::exchange(taken_[reader], now);
+  return {now.misses - before.misses, now.time - before.time, now.beside_misses - before.beside_misses,
+          std::max(now.at_any_size - before.at_any_size, Duration{})};
+}
+
+Duration Account::take_processor_time(const ProcessorClock& clock) {
+  const Duration total = pid_ > 0 ? clock(pid_, evictor_tid_) : Duration();
+  if (total <= processor_time_) return {};
+  const Duration before = std::exchange(processor_time_, total);
+  return before == Duration() ? before : total - before;
 }
 
 }  // namespace farfence::host

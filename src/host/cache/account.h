@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <mutex>
 
 #include "host/cache/curve/gauge.h"
@@ -70,8 +71,11 @@ class Account final : public FrameAccount {
     Duration beside_misses{};  // See FrameUsage.
     Duration at_any_size{};
   };
-  // Since the last call.
-  Stalls take_stalls();
+  enum Reader : uint8_t { for_epoch, for_goal };
+  // Since that reader's last call.
+  Stalls take_stalls(Reader reader);
+  // That of the program's own threads, since the last call.
+  Duration take_processor_time(const ProcessorClock& clock);
   [[nodiscard]] int pid() const { return pid_; }
   [[nodiscard]] int evictor_tid() const { return evictor_tid_; }
   [[nodiscard]] Member& member() { return member_; }
@@ -102,7 +106,8 @@ class Account final : public FrameAccount {
   std::atomic<Duration> total_beside_misses_;
   std::atomic<Duration> total_at_any_size_;
   std::atomic<bool> has_headroom_to_fill_;
-  Stalls taken_;
+  std::array<Stalls, 2> taken_;
+  Duration processor_time_{};
 };
 
 }  // namespace farfence::host

@@ -15,8 +15,7 @@ constexpr Duration kQuietTick = 50ms;
 struct Parts {
   explicit Parts(const CacheOptions& options)
       : books{.ledger = Ledger(options.bytes / kPageBytes, options.fence)},
-        steering(books, options.damping ? Damping() : Damping::none(), options.processor_time,
-                 options.user_time) {}
+        steering(books, options) {}
 
   LockedLedger books;
   std::mutex steering_mutex;
@@ -229,6 +228,11 @@ class HostCache final : public Cache {
       }
     }
     return found;
+  }
+
+  std::vector<MissedGoal> missed_goals() override {
+    const std::scoped_lock lock(parts_.steering_mutex);
+    return parts_.steering.missed_goals();
   }
 
   void displace_stopped_runs(const std::function<uint64_t()>& spare) override {

@@ -33,6 +33,7 @@ struct CacheOptions {
   bool fence = true;  // Without it, all partitions share one first-in-first-out queue.
   std::vector<StandingReservation> standing;
   bool damping = true;  // Without it, quotas follow each epoch's curves at once. For comparison.
+  uint64_t user_reserve_bytes = UINT64_MAX;  // A user's goals go before jobs only within what is left of it.
   ProcessorClock processor_time = [](int, int) { return Duration(); };
   ProcessorClock user_time = processor_time;  // Outside the kernel.
 };
@@ -56,6 +57,14 @@ struct Holdup {
   std::string waiter;
   std::string holder;
   uint64_t bytes = 0;
+};
+
+// A service that has been slower than its goal, and could not have the frames that it needs.
+struct MissedGoal {
+  std::string name;
+  double goal = 0;
+  double slowdown = 0;
+  uint64_t lacking_bytes = 0;  // An estimate.
 };
 
 struct Membership {
@@ -159,6 +168,7 @@ class Cache {
   // Every process has been taken over, so the frames that are free now are nobody's.
   virtual void finish_restoring() = 0;
   [[nodiscard]] virtual std::vector<Shortfall> shortfalls() = 0;
+  [[nodiscard]] virtual std::vector<MissedGoal> missed_goals() = 0;
   // If a run is short of its quota, what stopped ones fail to give up becomes their debt. As with
   // `displace_neighbours`, the host must have the memory. `spare` is asked only then.
   virtual void displace_stopped_runs(const std::function<uint64_t()>& spare) = 0;

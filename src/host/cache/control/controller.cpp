@@ -119,8 +119,10 @@ void Controller::step(std::span<Tenant* const> tenants, uint64_t frames, Instant
       tenant->limit = tenant->least;  // So it takes nothing from the others' fair shares either.
       move(*tenant, -1, minus_or_zero(tenant->quota, tenant->limit), Reason::scan);
     }
-    tenant->quota = tenant->quota_at_epoch_start = std::clamp(tenant->quota, tenant->least, tenant->limit);
   }
+  update_shares();
+  for (Tenant* tenant : tenants)
+    tenant->quota = tenant->quota_at_epoch_start = std::clamp(tenant->quota, tenant->least, tenant->limit);
   update_floors();
   follow_turns();
   uint64_t assigned = 0;
@@ -151,15 +153,39 @@ void Controller::update_curves(Tenant& tenant) const {
                 }).hull();
 }
 
-void Controller::update_floors() {
+// Goals are met from what services do not use of an even split. The fair shares are a split of the rest.
+void Controller::update_shares() {
   std::vector<FrameClaim> claims;
   for (const Tenant* tenant : tenants_) claims.push_back({tenant->least, tenant->limit});
+  const std::vector<uint64_t> even = split_evenly(frames_, claims);
+
+  std::vector<FrameClaim> first;
+  for (size_t i = 0; const Tenant* tenant : tenants_) {
+    const uint64_t used = tenant->for_goal != 0 ? tenant->for_goal : tenant->in_use;
+    const uint64_t kept = std::max(tenant->least, std::min(even[i++], used));
+    first.push_back({kept, std::min({tenant->for_goal, tenant->entitled, tenant->limit})});
+  }
+  const std::vector<uint64_t> due = split_evenly(frames_, first);
+  for (size_t i = 0; i < claims.size(); ++i) claims[i].floor = due[i];
   const std::vector<uint64_t> shares = split_evenly(frames_, claims);
-  for (size_t i = 0; i < tenants_.size(); ++i) tenants_[i]->fair_share = shares[i];
+
+  for (size_t i = 0; i < tenants_.size(); ++i) {
+    Tenant& tenant = *tenants_[i];
+    tenant.fair_share = shares[i];
+    if (tenant.for_goal == 0) continue;
+    tenant.least = due[i];
+    tenant.limit = std::clamp(tenant.for_goal, tenant.least, tenant.limit);
+    move(tenant, +1, minus_or_zero(tenant.least, tenant.quota), Reason::goal);
+    move(tenant, -1, minus_or_zero(tenant.quota, tenant.limit), Reason::goal);
+  }
+}
+
+void Controller::update_floors() {
   const bool service_would_pay =
       std::ranges::any_of(tenants_, [](const Tenant* t) { return t->in_use > t->fair_share; });
   for (Tenant* tenant : tenants_) {
     tenant->floor = floor_for(*tenant, tenant->stall, kFloorMissesSaved, tenant->floor, unit_);
+    if (tenant->for_goal != 0) tenant->floor = tenant->least;
     if (tenant->latency) continue;
     tenant->proven = std::max(tenant->least, proven_by(*tenant, unit_));
     if (service_would_pay) tenant->floor = tenant->proven;
@@ -270,7 +296,8 @@ void Controller::move(Tenant& tenant, int direction, uint64_t frames, Reason rea
   if (frames == 0) return;
   const uint64_t from = tenant.quota;
   tenant.quota = direction > 0 ? from + frames : from - frames;
-  if (reason != Reason::spare && reason != Reason::scan && tenant.epochs > kEpochsToSettle) {
+  if (reason != Reason::spare && reason != Reason::scan && reason != Reason::goal &&
+      tenant.epochs > kEpochsToSettle) {
     if (tenant.direction == -direction) {
       tenant.was_turned_early = now_ < tenant.held_until;
       tenant.held_until = now_ + damping_.hold;

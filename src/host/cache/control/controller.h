@@ -1,5 +1,7 @@
 // Sizes quotas from slowdown curves: reservations, then a fair-share floor, then weighted utility.
 //
+// A service with a goal has what that needs, as if it had reserved it, but for the other services' shares.
+//
 // One rule stands between the classes: of the frames that services use, a job has only those that it has
 // proven to gain from. It can buy no others, and gives them up without a price.
 #pragma once
@@ -37,6 +39,7 @@ class Controller {
   using Party = std::function<bool(const Tenant&)>;
 
   void update_curves(Tenant& tenant) const;
+  void update_shares();
   void update_floors();
   void follow_turns();
   void fill_floors();

@@ -20,7 +20,7 @@ constexpr double kSleepingWaitPerTimedWait = 3;
 
 // A reservation makes even a scan a service, so it also takes the place of trust in new memory.
 Gauge::Trust trust_in(const RunEntry& run, const Tenant& tenant) {
-  if (tenant.turn) return {tenant.quota, tenant.quota, tenant.quota, tenant.quota};
+  if (tenant.turn || tenant.for_goal != 0) return {tenant.quota, tenant.quota, tenant.quota, tenant.quota};
   if (!run.latency()) return {};
   return {.buffers = tenant.fair_share, .filled = run.is_unreserved_service() ? tenant.fair_share : 0};
 }
@@ -37,12 +37,12 @@ Behaviour SteeredRun::behaviour() const {
   return largest == accounts.end() ? Behaviour::filling : (*largest)->gauge().behaviour();
 }
 
-Steering::Steering(LockedLedger& books, const Damping& damping, ProcessorClock processor_clock,
-                   ProcessorClock user_clock)
+Steering::Steering(LockedLedger& books, const CacheOptions& options)
     : books_(books),
-      controller_(books.ledger.frames(), damping),
-      processor_clock_(std::move(processor_clock)),
-      user_clock_(std::move(user_clock)) {}
+      controller_(books.ledger.frames(), options.damping ? Damping() : Damping::none()),
+      processor_clock_(options.processor_time),
+      user_clock_(options.user_time),
+      user_reserve_frames_(options.user_reserve_bytes / kPageBytes) {}
 
 void Steering::remove(const SteeredRun& run) {
   const auto steered = std::ranges::find_if(runs_, [&](const SteeredRun& other) { return &other == &run; });
@@ -61,6 +61,7 @@ bool Steering::tick(Instant now) {
     for (const SteeredRun& steered : runs_) {
       for (Account* account : steered.accounts) account->gauge().classify(now, steered.trust);
     }
+    if (now - goals_followed_ >= Goal::kStep) follow_goals(now);
     if (now - epoch_start_ >= controller_.epoch()) end_epoch(now);
   }
   const std::scoped_lock lock(books_.mutex);
@@ -70,6 +71,7 @@ bool Steering::tick(Instant now) {
     steered.run->quota = steered.tenant.quota;
     steered.run->fills_its_turn = steered.tenant.turn && steered.tenant.stall_now > 0;
     steered.run->fair_share = steered.tenant.fair_share;
+    apply_goal(steered);
     for (Account* account : steered.accounts) account->update_member();
   }
   return books_.ledger.tick(now);
@@ -94,7 +96,7 @@ std::vector<Account::Stalls> Steering::update_miss_time() {
   for (const SteeredRun& steered : runs_) {
     Account::Stalls& sum = by_run.emplace_back();
     for (Account* account : steered.accounts) {
-      const Account::Stalls stalls = account->take_stalls();
+      const Account::Stalls stalls = account->take_stalls(Account::for_epoch);
       sum.misses += stalls.misses;
       sum.time += stalls.time;
       sum.beside_misses += stalls.beside_misses;
@@ -207,12 +209,14 @@ uint64_t Steering::read_terms() {
     }
     steered.tenant.unmeasured = unmeasured == 0 ? 0 : std::min(demand, with_room_to_grow(unmeasured, window));
     steered.tenant.in_use = in_use == 0 ? 0 : std::min(demand, with_room_to_grow(in_use, window));
-    steered.tenant.scanning = steered.behaviour() == Behaviour::scanning && valued + pins < 2 * window;
+    steered.tenant.scanning =
+        steered.behaviour() == Behaviour::scanning && valued + pins < 2 * window && !steered.goal;
     if (steered.behaviour() == Behaviour::scanning) ++steered.scanning_lead;
     if (steered.behaviour() == Behaviour::reusing) --steered.scanning_lead;
     steered.tenant.latency = run.latency();
     steered.tenant.held = run.allowance;
   }
+  claim_for_goals();
   uint64_t frames = books_.ledger.frames();
   for (const RunEntry& run : books_.ledger.runs()) frames -= run.open ? 0 : with_slack(run.reservation);
   return frames;
@@ -222,8 +226,8 @@ void Steering::schedule_probes(Duration elapsed) {
   const std::scoped_lock lock(books_.mutex);
   const bool full = books_.ledger.is_full();
   for (const SteeredRun& steered : runs_) {
-    const bool contested =
-        full && runs_.size() > 1 && steered.run->allowance > with_slack(steered.run->reservation);
+    const bool contested = full && runs_.size() > 1 && !steered.goal &&
+                           steered.run->allowance > with_slack(steered.run->reservation);
     for (Account* account : steered.accounts) {
       if (account->gauge().schedule_probes(elapsed, contested)) account->member().wake();
     }

@@ -5,6 +5,7 @@
 
 #include "host/cache/account.h"
 #include "host/cache/control/controller.h"
+#include "host/cache/control/goal.h"
 #include "host/cache/control/outlook.h"
 #include "host/cache/control/processor_use.h"
 
@@ -38,6 +39,9 @@ struct SteeredRun {
   ProcessorUse processor_use;
   ProcessorUse user_use;
   Outlook outlook;
+  std::optional<Goal> goal;
+  Instant last_had_enough;  // For that goal.
+  uint64_t least_frames = 0;  // Its reservation, or a window.
 
   // Of its largest process.
   [[nodiscard]] Behaviour behaviour() const;
@@ -47,8 +51,7 @@ struct SteeredRun {
 // take, and which comes before the ledger's.
 class Steering {
  public:
-  Steering(LockedLedger& books, const Damping& damping, ProcessorClock processor_clock,
-           ProcessorClock user_clock);
+  Steering(LockedLedger& books, const CacheOptions& options);
 
   SteeredRun& add(RunEntry& run) { return runs_.emplace_back(SteeredRun{.run = &run}); }
   void remove(const SteeredRun& run);
@@ -59,8 +62,16 @@ class Steering {
   // The last such run that ended, or null.
   [[nodiscard]] nlohmann::json explain_ended(
       const std::function<bool(std::string_view name)>& is_wanted) const;
+  [[nodiscard]] std::vector<MissedGoal> missed_goals() const;
 
  private:
+  void follow_goals(Instant now);
+  // These need the ledger's lock.
+  void apply_goal(SteeredRun& steered);
+  void claim_for_goals();
+  // Empty unless it misses its goal for want of frames.
+  [[nodiscard]] std::optional<uint64_t> frames_lacking(const SteeredRun& steered) const;
+
   void end_epoch(Instant now);
   // Returns each run's stalls since the last call.
   std::vector<Account::Stalls> update_miss_time();
@@ -76,10 +87,12 @@ class Steering {
   Controller controller_;
   ProcessorClock processor_clock_;
   ProcessorClock user_clock_;
+  uint64_t user_reserve_frames_;
   std::list<SteeredRun> runs_;
   std::list<SteeredRun> ended_;  // The latest first.
   Instant now_;
   Instant epoch_start_;
+  Instant goals_followed_;
   // One figure for the host, so that no run gains by making its own misses slow.
   double seconds_per_miss_ = 30e-6;
 };

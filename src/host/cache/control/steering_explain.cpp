@@ -36,6 +36,8 @@ const char* describe(const QuotaMove& move) {
     case Reason::service:
       return grew ? "it was missing, and a job gained little from the frames"
                   : "it gained little from frames that a service needs";
+    case Reason::goal:
+      return grew ? "it needs more for its goal" : "it meets its goal with less";
     case Reason::turn:
       return grew ? "it has its turn among jobs that do not fit together"
                   : "it waits for its turn among jobs that do not fit together";
@@ -80,6 +82,11 @@ nlohmann::json Steering::explain(const SteeredRun& steered) const {
                                            quota, controller_.sizes());
   answer["least_slowdown"] = steered.outlook.least_lately();
   if (steered.tenant.turn) answer["jobs_ahead"] = steered.tenant.turn->place;
+  if (const std::optional<Goal>& goal = steered.goal) {
+    answer["goal"] = {{"slowdown", goal->slowdown()}};
+    if (goal->window()) answer["goal"]["measured"] = goal->window()->slowdown();
+    if (const auto frames = frames_lacking(steered)) answer["goal"]["lacking_bytes"] = *frames * kPageBytes;
+  }
   return answer;
 }
 

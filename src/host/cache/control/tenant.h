@@ -14,6 +14,7 @@ enum class Reason : uint8_t {
   floor,     // A run below its fair share was slowed.
   utility,   // The frames saved more in one run than they cost in the other.
   service,   // A service was short of frames that a job had not proven to need.
+  goal,      // A service has what its goal needs.
   turn,      // Jobs that thrash side by side take turns.
   overdrawn  // A reservation or a new run needed room.
 };
@@ -48,6 +49,8 @@ struct Tenant {
   uint64_t unmeasured = 0;  // Of that: for pages that are touched too seldom for a curve.
   bool scanning = false;    // And with next to no pages that it reuses.
   bool latency = false;
+  uint64_t for_goal = 0;  // What it needs for its goal, if it has one.
+  uint64_t entitled = 0;  // How much of that goes before jobs' shares.
   Curve measured;  // Stall time for each unit of running time.
   // The same from evidence alone: no page is presumed to be used, and one that is read ahead counts as a
   // miss.

@@ -124,6 +124,7 @@ struct RunEntry {
   channel::Class stated_class = channel::Class::unstated;
   uint64_t stated_limit = kUnlimited;
   uint64_t stated_headroom = 0;
+  double stated_slowdown = 0;  // Its goal, if it has one.
   Room room;                  // What its memory cgroups leave it.
   std::map<int, Room> rooms;  // By pid: what is left by cgroups that hold only a part of the run.
   uint64_t standing = 0;      // From the host's configuration. Such a record outlives its run.
@@ -143,6 +144,7 @@ struct RunEntry {
   bool is_taken_over = false;   // And the controller has yet to learn of its quota.
   bool fills_its_turn = false;  // It is about to use all its quota, so none of that is lent.
   uint64_t fair_share = 0;
+  uint64_t enough = kUnlimited;  // For its goal.
   uint64_t allowance = 0;  // Of its members together.
   // The working minimums that its share has no room for. Like local memory, they lie beside the cache.
   uint64_t beside_cache = 0;
@@ -151,6 +153,10 @@ struct RunEntry {
   Member* owner = nullptr;
 
   [[nodiscard]] uint64_t limit() const { return std::min(stated_limit, room.now); }
+  // A goal holds no pinned pages back, since their process would be killed.
+  [[nodiscard]] uint64_t own_limit() const {
+    return sum_of(members, &Member::pins) != 0 ? stated_limit : std::min(stated_limit, enough);
+  }
   [[nodiscard]] Room room_of(const Member& member) const {
     const auto own = rooms.find(member.pid);
     return own == rooms.end() ? Room() : own->second;

@@ -107,7 +107,7 @@ class Planner {
     const uint64_t stated = std::min(wanted, run.stated_headroom);
     const uint64_t common =
         std::min(wanted - stated, std::max(window_ + kLeastHeadroom, common_headroom(unreserved_)));
-    const uint64_t limit = std::max(run.stated_limit, run.owner != nullptr ? own + common : 0) + stated;
+    const uint64_t limit = std::max(run.own_limit(), run.owner != nullptr ? own + common : 0) + stated;
     return {std::max(minus_or_zero(sum.floor, own), cost_of_dividing(run)),
             minus_or_zero(std::min({std::max(sum.ceiling, own + stated), limit, run.room.now}), own)};
   }
