@@ -42,7 +42,7 @@ const char* farfence_error_message(farfence_error error);
 /* ---- Attaching */
 
 typedef enum farfence_class {
-  FARFENCE_CLASS_DEFAULT = 0, /* Latency with a reservation, batch without. */
+  FARFENCE_CLASS_DEFAULT = 0, /* Latency with a reservation or a goal, and otherwise batch. */
   FARFENCE_CLASS_LATENCY,
   FARFENCE_CLASS_BATCH
 } farfence_class;
@@ -57,6 +57,7 @@ typedef struct farfence_options {
   farfence_class run_class;
   uint64_t copies;             /* How many failure domains keep each page: 2, the default, or 3. */
   uint64_t reserve_room_bytes; /* Far memory whose room on donors no neighbour can take. */
+  double slowdown;             /* A goal, such as 1.05: it has the least cache that holds it to that. */
 } farfence_options;
 
 /* Joins the host daemon, and returns once the reservation is in hand. `options` may be NULL.

@@ -64,7 +64,7 @@ def _free(address: int, size: int) -> None:
 
 def attach(*, name: str | None = None, reserve_bytes: int = 0, limit_bytes: int = 0, commit_limit_bytes: int = 0,
            run_class: Literal["latency", "batch"] | None = None, copies: Literal[2, 3] | None = None,
-           reserve_room_bytes: int = 0, socket_path: str | os.PathLike[str] | None = None) -> None:
+           reserve_room_bytes: int = 0, slowdown: float = 0, socket_path: str | os.PathLike[str] | None = None) -> None:
     """Joins the host daemon. Needed only to choose options, and only before the first array.
 
     A process has one attachment. The options are ignored if it has one already, and under a `farfence run` that makes
@@ -78,7 +78,7 @@ def attach(*, name: str | None = None, reserve_bytes: int = 0, limit_bytes: int 
         None if socket_path is None else os.fsencode(socket_path), None if name is None else os.fsencode(name),
         _size("reserve_bytes", reserve_bytes), _size("limit_bytes", limit_bytes),
         _size("commit_limit_bytes", commit_limit_bytes), _CLASSES[run_class], copies or 0,
-        _size("reserve_room_bytes", reserve_room_bytes))
+        _size("reserve_room_bytes", reserve_room_bytes), slowdown)
     if _library.load().farfence_attach_sized(options, ctypes.sizeof(options)) != 0:
         raise Error(_library.load().farfence_attach_failure().decode(errors="replace"))
 

@@ -3,13 +3,13 @@
 import ctypes
 import functools
 import os
-from ctypes import POINTER, c_char_p, c_int, c_size_t, c_uint64, c_void_p
+from ctypes import POINTER, c_char_p, c_double, c_int, c_size_t, c_uint64, c_void_p
 
 
 class Options(ctypes.Structure):
     _fields_ = [("socket_path", c_char_p), ("name", c_char_p), ("reserve_bytes", c_uint64),
                 ("limit_bytes", c_uint64), ("commit_limit_bytes", c_uint64), ("run_class", c_int), ("copies", c_uint64),
-                ("reserve_room_bytes", c_uint64)]
+                ("reserve_room_bytes", c_uint64), ("slowdown", c_double)]
 
 
 @functools.cache

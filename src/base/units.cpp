@@ -126,6 +126,17 @@ Result<Duration> parse_duration(std::string_view text) {
   return fail("'{:.64}' is not a duration; write it with a unit, like 3us, 20ms or 5s", text);
 }
 
+Result<uint64_t> parse_slowdown(std::string_view text) {
+  if (const auto quantity = split(text)) {
+    const auto& [number, unit] = *quantity;
+    if (number == 0 && unit.empty()) return 0;
+    const long double factor = unit == "%" ? 1 + number / 100 : unit.empty() || unit == "x" ? number : 0;
+    if (factor > 1.0005 && factor <= 1000) return std::llround(1000 * factor);
+  }
+  return fail(
+      "'{:.64}' is not a slowdown; write a factor from 1.001 to 1000, such as 1.1, or a share, such as 10%", text);
+}
+
 std::string format_size(uint64_t bytes) { return in_largest_unit(bytes, kSizes); }
 std::string format_rate(uint64_t bits_per_second) { return in_largest_unit(bits_per_second, kRates); }
 std::string format_duration(Duration duration) { return in_largest_unit(duration.count(), kDurations); }

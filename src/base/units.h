@@ -1,4 +1,4 @@
-// Sizes, rates and durations as people write them.
+// Sizes, rates, durations and slowdowns as people write them.
 #pragma once
 
 #include <cstdint>
@@ -16,6 +16,8 @@ Result<uint64_t> parse_size(std::string_view text);
 Result<uint64_t> parse_rate(std::string_view text);
 // 3us, 1.5ms, "10 s", 2min, 1h. Only zero needs no unit.
 Result<Duration> parse_duration(std::string_view text);
+// In thousandths: 1.05, 1.05x or 5%. Zero stands for none.
+Result<uint64_t> parse_slowdown(std::string_view text);
 
 // Rounded to three digits, for people: "1.5 GiB", "25 Gbit/s", "3 us".
 std::string format_size(uint64_t bytes);

@@ -20,6 +20,14 @@ TEST(Units, BadSizesAreRefused) {
   }
 }
 
+TEST(Units, SlowdownsAreFactorsOrShares) {
+  for (const char* text : {"1.05", "1.05x", "5%", " 5 %"}) EXPECT_EQ(parse_slowdown(text), 1050) << text;
+  EXPECT_EQ(parse_slowdown("0.1%"), 1001);
+  EXPECT_EQ(parse_slowdown("0"), 0);
+  for (const char* text : {"", "1", "0.05", "0%", "-5%", "1.0001", "1001", "inf", "5 s"})
+    EXPECT_FALSE(parse_slowdown(text)) << text;
+}
+
 TEST(Units, RatesAreDecimalBitsUnlessSpelledInBytes) {
   for (const char* text : {"8Gbit", "8G", "8 gbps", "8Gb/s", "8000 Mbit/s", "1GB/s", "1GBps"}) {
     EXPECT_EQ(parse_rate(text), 8'000'000'000) << text;

@@ -71,6 +71,10 @@ struct RunSpec {
   LookAhead look_ahead = LookAhead::absent;
   Spare<7> spare{};  // Its size is fixed, so give each new field as few bytes as will do, the wider first.
 
+  void set_goal(uint32_t thousandths) {
+    slowdown_thousandths = thousandths;
+    needs = thousandths != 0 ? needs | kGoals : needs & ~kGoals;
+  }
   [[nodiscard]] size_t copies_wanted() const { return copies != 0 ? copies : kLeastCopies; }
   [[nodiscard]] bool is_latency_class() const {
     if (run_class != Class::unstated) return run_class == Class::latency;

@@ -23,9 +23,10 @@ inline constexpr Features kSecondNames = 4;      // See SecondNames.
 inline constexpr Features kMoreNudges = 1 << 5;  // See MoreNudges.
 inline constexpr Features kLooks = 1 << 8;       // See Looks.
 inline constexpr Features kZeroPages = 1 << 12;  // See ZeroPages.
+inline constexpr Features kGoals = 1 << 20;      // See RunSpec::slowdown_thousandths.
 // Those of this release.
 inline constexpr Features kFeatures =
-    kSyntheticNonces | kMigrations | kSecondNames | kMoreNudges | kLooks | kZeroPages;
+    kSyntheticNonces | kMigrations | kSecondNames | kMoreNudges | kLooks | kZeroPages | kGoals;
 // Those of the earliest release that this one works with. Its state and its runs all need them.
 inline constexpr Features kLeastFeatures = kSyntheticNonces;
 inline constexpr std::string_view kEarliestRelease = "0.6.1";

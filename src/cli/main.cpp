@@ -44,6 +44,8 @@ std::string placeholder(const Option& option) {
       return "RATE";
     case Type::duration:
       return "TIME";
+    case Type::slowdown:
+      return "FACTOR";
     case Type::address:
       return "HOST:PORT";
     case Type::choice:

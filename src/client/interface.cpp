@@ -25,6 +25,8 @@ farfence_options options_in(std::string_view stated) {
   return options;
 }
 
+uint32_t thousandths_in(double slowdown) { return static_cast<uint32_t>((slowdown * 2000) + 1) / 2; }
+
 void tell_of_replaced_options(const farfence_options& asked, const channel::RunSpec& given) {
   Message replaced;
   const auto compare = [&](std::string_view option, auto wanted, auto present) {
@@ -38,6 +40,7 @@ void tell_of_replaced_options(const farfence_options& asked, const channel::RunS
           given.is_latency_class() ? channel::Class::latency : channel::Class::batch);
   compare("copies", asked.copies, given.copies_wanted());
   compare("reserve_room_bytes", asked.reserve_room_bytes, given.reserve_room_bytes);
+  compare("slowdown", asked.slowdown, given.slowdown_thousandths / 1000.0);
   if (replaced.view().empty()) return;
   complain({program_name(),
             " has the terms of its run, or of an earlier farfence_attach, in place of these options:",
@@ -55,17 +58,20 @@ MaybeFailure attach_with(std::string_view stated) {
   const auto run_class = static_cast<channel::Class>(options.run_class);
   if (run_class > channel::Class::batch)
     return Failure{FARFENCE_ERROR_INVALID, Message({"there is no such class"})};
+  if (options.slowdown != 0 && !(options.slowdown >= 1.001 && options.slowdown <= 1000))
+    return Failure{FARFENCE_ERROR_INVALID, Message({"a slowdown is a factor from 1.001 to 1000"})};
   const char* path = options.socket_path;
   if (path == nullptr && auxiliary_value(AT_SECURE) == 0) path = std::getenv("FARFENCE_SOCKET");
 
   Invitation invitation;
-  const channel::RunSpec spec{.name = Name::from(name),
+  channel::RunSpec spec{.name = Name::from(name),
                               .reserve_bytes = options.reserve_bytes,
                               .limit_bytes = options.limit_bytes,
                               .commit_limit_bytes = options.commit_limit_bytes,
                               .run_class = run_class,
                               .copies = options.copies,
                               .reserve_room_bytes = options.reserve_room_bytes};
+  spec.set_goal(thousandths_in(options.slowdown));
   if (auto failure = invitation.make(path != nullptr ? path : channel::kDefaultSocketPath, spec))
     return failure;
   const auto attach_in_run = farfence_process_8.attach_in_run;

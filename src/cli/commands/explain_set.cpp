@@ -17,7 +17,7 @@ namespace {
 constexpr Option kRunOperand{"NAME", Type::text,
                              "The run, or its container or pod, or the pid of one of its processes", "",
                              Form::operand};
-constexpr Option kSlowdownOption{"slowdown", Type::text,
+constexpr Option kSlowdownOption{"slowdown", Type::slowdown,
                                  "Say what reservation holds it to this, as in 1.5 or 5%", "1.1"};
 
 // Sends `request` to the one host that has the run.
@@ -80,13 +80,12 @@ void print_moves(const Json& moves) {
 }
 
 Result<int> explain(const Invocation& call) {
-  const auto slowdown =
-      parse_slowdown(call.settings.get_or("slowdown", std::string(kSlowdownOption.fallback)));
-  if (!slowdown) return stop(kExitUsage, "--slowdown: " + slowdown.error());
+  const double slowdown = static_cast<double>(call.settings.get<uint64_t>("slowdown")) / 1000;
+  if (slowdown == 0) return stop(kExitUsage, "--slowdown: give a factor above 1, or a share such as 10%");
   auto run = ask_about_run(call.settings, {{"command", "explain"}});
   FARFENCE_TRY(run);
   if (call.settings.flag("json")) {
-    (*run)["advised_reserve_bytes"] = reservation_for(*run, *slowdown);
+    (*run)["advised_reserve_bytes"] = reservation_for(*run, slowdown);
     print_json(with_long_waits(*run));
     return 0;
   }
@@ -107,7 +106,8 @@ Result<int> explain(const Invocation& call) {
   print_moves(run->value("moves", Json::array()));
   print_waits(*run);
   print_looks(*run);
-  print_advice(*run, *slowdown);
+  print_advice(*run, slowdown);
+  if (run->contains("goal")) print_goal(run->at("goal"));
   return 0;
 }
 
@@ -118,16 +118,19 @@ Result<int> set(const Invocation& call) {
   if (settings.has("reserve-room")) request["reserve_room_bytes"] = settings.get<uint64_t>("reserve-room");
   if (settings.has("limit")) request["limit_bytes"] = settings.get<uint64_t>("limit");
   if (settings.has("headroom")) request["headroom_bytes"] = settings.get<uint64_t>("headroom");
+  if (settings.has("slowdown")) request["slowdown_thousandths"] = settings.get<uint64_t>("slowdown");
   if (settings.has("class")) request["class"] = settings.get("class");
   if (settings.has("paging-rate")) request["paging_bits_per_second"] = settings.get<uint64_t>("paging-rate");
   if (settings.has("look-ahead")) request["look_ahead"] = settings.get("look-ahead") == "on";
   if (request.size() == 1)
     return stop(kExitUsage,
                 "nothing to set: give --reserve, --reserve-room, --limit, --headroom, --paging-rate, "
-                "--look-ahead or --class");
+                "--slowdown, --look-ahead or --class");
   // The host goes on for as long as frames keep coming, so to give up would be to report a false failure.
   const auto reply = ask_about_run(settings, request, Duration::max());
   FARFENCE_TRY(reply);
+  if (request.value("slowdown_thousandths", 0) != 0 && !reply->contains("goal"))
+    return fail("{} has an earlier release, which knows no --slowdown", text_of(*reply, "host"));
   say(fmt::format("Changed {} on {}.", settings.get("NAME"), text_of(*reply, "host")));
   return 0;
 }
@@ -140,7 +143,7 @@ Command explain_command() {
 }
 
 Command set_command() {
-  return {"set", "Change a run's reservation, limit, paging rate or class while it runs",
+  return {"set", "Change a run's reservation, goal, limit, paging rate or class while it runs",
           operator_options() + Options{kRunOperand, kHostOption} + share_options() +
               Options{choice_of("look-ahead", "on|off", "For a run that was started with --look-ahead")},
           set};

@@ -1,7 +1,6 @@
 #include "cli/commands/explain_sizes.h"
 
 #include <algorithm>
-#include <charconv>
 #include <cmath>
 
 #include "base/units.h"
@@ -86,15 +85,6 @@ void advise_reservation(const Json& run, double slowdown, uint64_t bytes) {
 
 }  // namespace
 
-Result<double> parse_slowdown(std::string_view text) {
-  double number = 0;
-  const std::string_view unit(std::from_chars(text.data(), text.data() + text.size(), number).ptr,
-                              text.data() + text.size());
-  const double factor = unit == "%" ? 1 + number / 100 : unit.empty() || unit == "x" ? number : 0;
-  if (std::isfinite(factor) && factor > 1) return factor;
-  return fail("'{}' is not a slowdown; write a factor above 1, such as 1.1, or a share, such as 10%", text);
-}
-
 Json reservation_for(const Json& run, double slowdown) {
   const Json bytes = need_of(with_long_waits(run), slowdown);
   return bytes.is_null() || is_understated(run, slowdown) || bytes > most_reservable(run) ? Json() : bytes;
@@ -129,6 +119,15 @@ void print_sizes(const Json& run) {
                fmt::format("{:.0f}", rate), std::string(bar, '#') + mark});
   }
   table.print();
+}
+
+void print_goal(const Json& goal) {
+  say(fmt::format("Its goal is a slowdown of {:g}x. {}", goal.at("slowdown").get<double>(),
+                  goal.contains("measured")
+                      ? fmt::format("Over its last ten seconds it was slowed {:.3f}x.", goal["measured"].get<double>())
+                      : "It is still being measured."));
+  if (goal.contains("lacking_bytes"))
+    say(fmt::format("It needs about {} more cache than it can have.", size_of(goal, "lacking_bytes")));
 }
 
 void print_advice(const Json& run, double slowdown) {

@@ -1,13 +1,9 @@
 // What `explain` makes of a run's curve: a few sizes, and the reservation that a slowdown needs.
 #pragma once
 
-#include "base/result.h"
 #include "cli/terminal.h"
 
 namespace farfence::cli {
-
-// As a factor, from 1.1, 1.1x or 10%.
-Result<double> parse_slowdown(std::string_view text);
 
 // In whole MiB. Null if the run's need is not known, or the host would refuse it.
 Json reservation_for(const Json& run, double slowdown);
@@ -16,6 +12,7 @@ Json reservation_for(const Json& run, double slowdown);
 Json with_long_waits(Json run);
 
 void print_sizes(const Json& run);
+void print_goal(const Json& goal);
 void print_advice(const Json& run, double slowdown);
 
 }  // namespace farfence::cli

@@ -107,7 +107,8 @@ std::vector<host::StandingReservation> reservations_from(const Settings& setting
     reservations.push_back({.name = written.name,
                             .bytes = written.bytes,
                             .copies = written.copies,
-                            .room_bytes = written.room_bytes});
+                            .room_bytes = written.room_bytes,
+.slowdown_thousandths = static_cast<uint32_t>(written.slowdown_thousandths)});
   return reservations;
 }
 
@@ -159,7 +160,7 @@ Options host_options() {
              {"cache", Type::size, "Local memory to share among programs"},
              {"listen", Type::address, "This host's address", "127.0.0.1:7401"},
              {"reservations", Type::reservation,
-              "Cache kept for the run of that name, running or not; add +SIZE for room on donors, then @USER "
+              "Cache kept for the run of that name, running or not; add +SIZE for room on donors, then ~5% for a goal, then @USER "
               "unless root runs it, and then :3 for three copies",
               "", Form::list},
              {"socket", Type::path, "Where programs attach", channel::kDefaultSocketPath},

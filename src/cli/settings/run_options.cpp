@@ -22,11 +22,12 @@ Options term_options() {
 Options share_options() {
   return {
       {"reserve", Type::size, "Cache that no neighbour can take; 0 for none"},
+      {"slowdown", Type::slowdown, "Give it the least cache that holds it to this, as in 1.05 or 5%; 0 for no goal"},
       {"reserve-room", Type::size, "Far memory whose room on donors no neighbour can take; 0 for none"},
       {"limit", Type::size, "The most that its share of the cache grows to; 0 for no limit"},
       {"headroom", Type::size, "Further cache for snapshots, pins and locks, which others use until then"},
       {"paging-rate", Type::rate, "The most to fetch, and the most to write back; 0 for no cap"},
-      choice_of("class", "latency|batch", "Unless stated: latency with a reservation, and batch without"),
+      choice_of("class", "latency|batch", "Unless stated: latency with a reservation or a goal, and otherwise batch"),
   };
 }
 
@@ -71,6 +72,7 @@ Result<channel::RunSpec> spec_from(const Settings& settings, const std::string& 
       .compress = settings.flag("compress") ? 1U : 0U,
       .reserve_room_bytes = settings.get_or<uint64_t>("reserve-room", 0),
   };
+  spec.set_goal(settings.get_or<uint64_t>("slowdown", 0));
   if (settings.has("class")) {
     spec.run_class = settings.get("class") == "latency" ? channel::Class::latency : channel::Class::batch;
   }

@@ -73,14 +73,17 @@ Result<WrittenReservation> parse_reservation(std::string text) {
     text.resize(colon);
   }
   const size_t at = std::min(text.find('@', equals), text.size());
-  const size_t plus = std::min(text.find('+', equals), at);
+  const size_t tilde = std::min(text.find('~', equals), at);
+  const size_t plus = std::min(text.find('+', equals), tilde);
   const auto bytes = parse_size_option(text.substr(equals + 1, plus - equals - 1));
   FARFENCE_TRY(bytes);
-  const auto room = parse_size_option(plus == at ? "0" : text.substr(plus + 1, at - plus - 1));
+  const auto room = parse_size_option(plus == tilde ? "0" : text.substr(plus + 1, tilde - plus - 1));
   FARFENCE_TRY(room);
+  const auto slowdown = parse_slowdown(tilde == at ? "0" : text.substr(tilde + 1, at - tilde - 1));
+  FARFENCE_TRY(slowdown);
   if (*bytes == 0) return fail("'{:.64}' reserves nothing; give it a size, or leave it out", text);
   return WrittenReservation{*name, *bytes, at == text.size() ? "root" : trimmed(text.substr(at + 1)), copies,
-                            *room};
+                            *room, *slowdown};
 }
 
 Result<Parsed> parse(const Option& option, const std::string& text) {
@@ -101,6 +104,8 @@ Result<Parsed> parse(const Option& option, const std::string& text) {
       return parse_rate(text);
     case Type::duration:
       return parse_duration(text);
+    case Type::slowdown:
+      return parse_slowdown(text);
     case Type::address:
       return net::split_address(trimmed(text)).map([&](const auto& /*parts*/) { return trimmed(text); });
     case Type::choice:

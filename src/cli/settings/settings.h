@@ -28,6 +28,7 @@ enum class Type {
   size,         // uint64_t
   rate,         // uint64_t
   duration,     // Duration
+  slowdown,     // uint64_t, in thousandths
   address,      // std::string: HOST:PORT, not yet resolved
   choice,       // std::string, one of the option's choices
   reservation,  // WrittenReservation
@@ -40,6 +41,7 @@ struct WrittenReservation {
   std::string user;
   uint64_t copies = 0;
   uint64_t room_bytes = 0;
+  uint64_t slowdown_thousandths = 0;
 };
 using Parsed = std::variant<bool, std::string, uint64_t, Duration, WrittenReservation>;
 

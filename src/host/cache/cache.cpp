@@ -68,6 +68,7 @@ class OpenRun final : public CacheRun {
                     .promised = run_.promised(),
                     .headroom = run_.stated_headroom,
                     .limit = run_.stated_limit,
+                    .slowdown_thousandths = run_.slowdown_thousandths,
                     .turn = run_.reservations_turn,
                     .latency = run_.latency(),
                     .standing = run_.standing > 0};

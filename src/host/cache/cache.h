@@ -24,6 +24,7 @@ struct StandingReservation {
   uint32_t user = 0;        // Who may give a run that name, besides root.
   uint64_t copies = 0;      // The fewest for a run of that name.
   uint64_t room_bytes = 0;  // On donors.
+  uint32_t slowdown_thousandths = 0;  // The goal of a run that states none.
 
   [[nodiscard]] bool allows(uint32_t other) const { return other == 0 || other == user; }
 };
@@ -110,6 +111,7 @@ class CacheRun {
     uint64_t headroom = 0;         // As stated, like the limit.
     uint64_t headroom_wanted = 0;  // Of that, by its children and pins now.
     uint64_t limit = kUnlimited;
+    uint32_t slowdown_thousandths = 0;
     uint64_t processes = 0;
     uint64_t turn = 0;      // Lower for a reservation that was made earlier.
     bool scanning = false;  // Its largest process is.

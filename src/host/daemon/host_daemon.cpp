@@ -313,6 +313,7 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
         .value_or(Duration());
   };
   cache_options.user_time = [](int pid, int /*left_out*/) { return user_time_of(pid).value_or(Duration()); };
+  cache_options.user_reserve_bytes = options.user_reserve_limit_bytes;
   const auto cache = Cache::create(cache_options);
   FARFENCE_TRY(cache);
   const auto state =

@@ -70,6 +70,7 @@ nlohmann::json Steering::explain(const SteeredRun& steered) const {
   std::unique_lock lock(books_.mutex);
   const auto terms = SteeredRun::Terms::of(*steered.run);
   const uint64_t reservable = reservable_bytes(books_.ledger, *steered.run);
+  const uint32_t goal = steered.run->slowdown_thousandths;
   lock.unlock();
 
   uint64_t quota = 0;
@@ -82,9 +83,9 @@ nlohmann::json Steering::explain(const SteeredRun& steered) const {
                                            quota, controller_.sizes());
   answer["least_slowdown"] = steered.outlook.least_lately();
   if (steered.tenant.turn) answer["jobs_ahead"] = steered.tenant.turn->place;
-  if (const std::optional<Goal>& goal = steered.goal) {
-    answer["goal"] = {{"slowdown", goal->slowdown()}};
-    if (goal->window()) answer["goal"]["measured"] = goal->window()->slowdown();
+  if (goal != 0) {
+    answer["goal"] = {{"slowdown", goal / 1000.0}};
+    if (steered.goal && steered.goal->window()) answer["goal"]["measured"] = steered.goal->window()->slowdown();
     if (const auto frames = frames_lacking(steered)) answer["goal"]["lacking_bytes"] = *frames * kPageBytes;
   }
   return answer;

@@ -37,11 +37,11 @@ void Steering::follow_goals(Instant now) {
 
 void Steering::apply_goal(SteeredRun& steered) {
   RunEntry& run = *steered.run;
-  if (run.stated_slowdown == 0 || !run.latency() || !books_.ledger.fenced()) {
+  if (run.slowdown_thousandths == 0 || !books_.ledger.fenced()) {
     steered.goal.reset();
   } else {
     if (!steered.goal) steered.goal.emplace();
-    steered.goal->aim_at(run.stated_slowdown);
+    steered.goal->aim_at(run.slowdown_thousandths / 1000.0);
   }
   steered.least_frames =
       std::max(run.cost(), window_frames(books_.ledger.frames(), books_.ledger.runs().size()));

@@ -124,7 +124,7 @@ struct RunEntry {
   channel::Class stated_class = channel::Class::unstated;
   uint64_t stated_limit = kUnlimited;
   uint64_t stated_headroom = 0;
-  double stated_slowdown = 0;  // Its goal, if it has one.
+  uint32_t slowdown_thousandths = 0;  // Its goal, if it has one.
   Room room;                  // What its memory cgroups leave it.
   std::map<int, Room> rooms;  // By pid: what is left by cgroups that hold only a part of the run.
   uint64_t standing = 0;      // From the host's configuration. Such a record outlives its run.

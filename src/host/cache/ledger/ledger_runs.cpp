@@ -25,7 +25,7 @@ void set_terms(RunEntry& run, const channel::RunSpec& spec) {
   run.divided = spec.divide_reservation != 0;
   run.owner_is_named = !spec.owner.view().empty();
   run.stated_class = spec.run_class;
-  run.stated_slowdown = spec.slowdown_thousandths / 1000.0;
+  run.slowdown_thousandths = spec.slowdown_thousandths;
 }
 
 bool is_vacant_standing(const RunEntry& run) { return !run.open && run.standing > 0; }

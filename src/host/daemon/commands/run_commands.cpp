@@ -136,6 +136,8 @@ Json set_run(const HostParts& host, const Json& request) {
   if (request.contains("headroom_bytes")) change.headroom_bytes = request["headroom_bytes"].get<uint64_t>();
   if (request.contains("paging_bits_per_second"))
     change.paging_bits_per_second = request["paging_bits_per_second"].get<uint64_t>();
+  if (request.contains("slowdown_thousandths"))
+    change.slowdown_thousandths = request["slowdown_thousandths"].get<uint32_t>();
   if (request.contains("look_ahead")) change.looks_ahead = request["look_ahead"].get<bool>();
   if (request.contains("class")) {
     const Json& wanted = request["class"];

@@ -29,6 +29,13 @@ Result<> check_paging_rate(const channel::RunSpec& spec) {
   return fail("a paging rate must be at least {}, or 0 for no cap", format_rate(kLeast));
 }
 
+Result<> check_goal(const channel::RunSpec& spec) {
+  if (spec.slowdown_thousandths == 0) return {};
+  if (spec.slowdown_thousandths <= 1000) return fail("a slowdown must be at least 1.001, or 0 for no goal");
+  if (spec.run_class != channel::Class::batch) return {};
+  return fail("only a service can have a goal: give the latency class, or a slowdown of 0");
+}
+
 // Headroom is admitted as a reservation is. Either may be any number, and must not wrap the sum.
 uint64_t kept_bytes(const channel::RunSpec& spec, bool has_standing) {
   return std::min(has_standing ? 0 : spec.reserve_bytes, kUnlimited) +
@@ -95,6 +102,7 @@ tl::expected<std::shared_ptr<Run>, Refused> Admission::found(RunRecord record, i
   if (spec.copies != 0 && (spec.copies < kLeastCopies || spec.copies > kMostCopies))
     return refuse(Refusal::invalid, fmt::format("a run can keep 2 or 3 copies, not {}", spec.copies));
   FARFENCE_TRY(check_paging_rate(spec).map_error(as(Refusal::invalid)));
+  FARFENCE_TRY(check_goal(spec).map_error(as(Refusal::invalid)));
   const auto founder = Task::process(pid).map_error(as(Refusal::host));
   FARFENCE_TRY(founder);
   record.founder = founder->id();
@@ -188,6 +196,7 @@ Result<> Admission::amend(Run& run, const Change& change) {
   spec.limit_bytes = change.limit_bytes.value_or(spec.limit_bytes);
   spec.headroom_bytes = change.headroom_bytes.value_or(spec.headroom_bytes);
   spec.paging_bits_per_second = change.paging_bits_per_second.value_or(spec.paging_bits_per_second);
+  spec.set_goal(change.slowdown_thousandths.value_or(spec.slowdown_thousandths));
   spec.run_class = change.run_class.value_or(spec.run_class);
   if (change.looks_ahead && spec.look_ahead != channel::LookAhead::absent) {
     spec.look_ahead = *change.looks_ahead ? channel::LookAhead::on : channel::LookAhead::off;
@@ -196,6 +205,7 @@ Result<> Admission::amend(Run& run, const Change& change) {
   }
 
   FARFENCE_TRY(check_paging_rate(spec));
+  FARFENCE_TRY(check_goal(spec));
   FARFENCE_TRY(reserve_room(run, spec).map_error(&Refused::reason));
   Result<> changed = change_share(run, spec);
   // Only now is any room given up, since it might not be had again.

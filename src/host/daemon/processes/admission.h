@@ -44,6 +44,7 @@ class Admission {
     std::optional<uint64_t> limit_bytes;
     std::optional<uint64_t> headroom_bytes;
     std::optional<uint64_t> paging_bits_per_second;
+    std::optional<uint32_t> slowdown_thousandths;
     std::optional<channel::Class> run_class;
     std::optional<bool> looks_ahead;
   };

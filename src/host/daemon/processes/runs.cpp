@@ -21,14 +21,6 @@ Namesake as_namesake(const std::shared_ptr<Run>& run) {
           .own_reservation = holding.standing ? frames_in(run->record.spec.reserve_bytes) : holding.promised};
 }
 
-// The only place that works a class out.
-channel::RunSpec with_class(channel::RunSpec spec, bool is_named_service) {
-  if (spec.run_class == channel::Class::unstated)
-    spec.run_class =
-        is_named_service || spec.is_latency_class() ? channel::Class::latency : channel::Class::batch;
-  return spec;
-}
-
 void cut_own_reservation(RunRecord& record, uint64_t bytes) {
   if (record.spec.reserve_bytes > bytes)
     record.asked_reserve_bytes =
@@ -40,7 +32,7 @@ void cut_own_reservation(RunRecord& record, uint64_t bytes) {
 Result<std::shared_ptr<Run>> Runs::open(const RunRecord& record, uint64_t may_hold_bytes) {
   const std::lock_guard lock(mutex_);
   forget_ended();
-  channel::RunSpec spec = with_class(record.spec, is_named_service(record));
+  channel::RunSpec spec = in_effect(record.spec, record);
   if (record.has_standing) spec.reserve_bytes = 0;
   auto cache = cache_.open_run(spec, {record.owner, may_hold_bytes}, clock_now());
   FARFENCE_TRY(cache);
@@ -51,7 +43,8 @@ Result<std::shared_ptr<Run>> Runs::open(const RunRecord& record, uint64_t may_ho
 }
 
 Result<> Runs::ask_cache(const Run& run, const channel::RunSpec& spec) const {
-  return run.cache->change(with_class(spec, record_of(run).is_named_service), clock_now());
+  const std::lock_guard lock(mutex_);
+  return run.cache->change(in_effect(spec, run.record), clock_now());
 }
 
 Result<> Runs::grant(Run& run, const channel::RunSpec& spec) {
@@ -80,7 +73,7 @@ std::shared_ptr<Run> Runs::reopen(const RunRecord& record, std::optional<RunFile
   const Applicant applicant{
       .user = record.owner,
       .may_take_standing = record.has_standing && standing != nullptr && standing->allows(record.owner)};
-  const channel::RunSpec spec = with_class(record.spec, is_named_service(record));
+  const channel::RunSpec spec = in_effect(record.spec, record);
   auto run = enter(record, cache_.reopen_run(spec, applicant, clock_now()), std::move(file));
   keep_if_tied(runs_.at(record.token));
   if (rooms_) rooms_->restore(run->terms.room, record.spec);
@@ -131,7 +124,7 @@ void Runs::apply(Run& run, const channel::RunSpec& spec) const {
   run.record.is_named_service = is_named_service(run.record);
   if (spec.commit == channel::Commit::unstated && spec.outlasts_exec != 0 && spec.heap == channel::Heap::far)
     run.record.spec.commit = limits_.usual_commit;
-  run.terms.latency_class = with_class(spec, run.record.is_named_service).is_latency_class();
+  run.terms.latency_class = in_effect(spec, run.record).is_latency_class();
   run.terms.compress = spec.compress != 0;
   run.terms.looks_ahead = spec.look_ahead == channel::LookAhead::on;
   run.terms.commit = run.record.spec.commit;
@@ -252,8 +245,9 @@ void Runs::configure(std::vector<StandingReservation> standing) {
     if (falls_back && spec.limit_bytes != 0)
       spec.reserve_bytes = std::min(spec.reserve_bytes, spec.limit_bytes);
     apply(*run, spec);
-    if (falls_back || was_service != run->terms.latency_class)
-      std::ignore = run->cache->change(with_class(spec, run->record.is_named_service), clock_now());
+    if (falls_back || was_service != run->terms.latency_class ||
+        in_effect(spec, run->record).slowdown_thousandths != run->cache->holding().slowdown_thousandths)
+      std::ignore = run->cache->change(in_effect(spec, run->record), clock_now());
   }
   for (const StandingReservation& one : standing_) {
     cache_.set_standing(one.name, one.bytes);
@@ -280,6 +274,18 @@ bool Runs::is_named_service(const RunRecord& record) const {
   const StandingReservation* standing = standing_for(record.spec.name.view());
   return record.is_named_service || record.has_standing ||
          (standing != nullptr && standing->allows(record.owner));
+}
+
+// The only place that works a class out.
+channel::RunSpec Runs::in_effect(channel::RunSpec spec, const RunRecord& record) const {
+  if (spec.run_class == channel::Class::unstated)
+    spec.run_class =
+        is_named_service(record) || spec.is_latency_class() ? channel::Class::latency : channel::Class::batch;
+  const StandingReservation* standing = standing_for(spec.name.view());
+  if (standing != nullptr && standing->allows(record.owner) && spec.slowdown_thousandths == 0 &&
+      spec.is_latency_class())
+    spec.slowdown_thousandths = standing->slowdown_thousandths;
+  return spec;
 }
 
 const StandingReservation* Runs::standing_for(std::string_view name) const {

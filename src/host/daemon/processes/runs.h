@@ -150,6 +150,8 @@ class Runs {
   // Those that may have it, oldest first.
   [[nodiscard]] std::vector<std::shared_ptr<Run>> namesakes_of(const StandingReservation& standing) const;
   [[nodiscard]] bool is_named_service(const RunRecord& record) const;
+  // With what the configuration adds to a run of that record's name and user.
+  [[nodiscard]] channel::RunSpec in_effect(channel::RunSpec spec, const RunRecord& record) const;
   [[nodiscard]] std::shared_ptr<UserTerms> terms_of(uint32_t user) const;
 
   Cache& cache_;
