@@ -134,7 +134,8 @@ Result<uint64_t> parse_slowdown(std::string_view text) {
     if (factor > 1.0005 && factor <= 1000) return std::llround(1000 * factor);
   }
   return fail(
-      "'{:.64}' is not a slowdown; write a factor from 1.001 to 1000, such as 1.1, or a share, such as 10%", text);
+      "'{:.64}' is not a slowdown; write a factor from 1.001 to 1000, such as 1.1, or a share, such as 10%",
+      text);
 }
 
 std::string format_size(uint64_t bytes) { return in_largest_unit(bytes, kSizes); }

@@ -65,12 +65,12 @@ MaybeFailure attach_with(std::string_view stated) {
 
   Invitation invitation;
   channel::RunSpec spec{.name = Name::from(name),
-                              .reserve_bytes = options.reserve_bytes,
-                              .limit_bytes = options.limit_bytes,
-                              .commit_limit_bytes = options.commit_limit_bytes,
-                              .run_class = run_class,
-                              .copies = options.copies,
-                              .reserve_room_bytes = options.reserve_room_bytes};
+                        .reserve_bytes = options.reserve_bytes,
+                        .limit_bytes = options.limit_bytes,
+                        .commit_limit_bytes = options.commit_limit_bytes,
+                        .run_class = run_class,
+                        .copies = options.copies,
+                        .reserve_room_bytes = options.reserve_room_bytes};
   spec.set_goal(thousandths_in(options.slowdown));
   if (auto failure = invitation.make(path != nullptr ? path : channel::kDefaultSocketPath, spec))
     return failure;

@@ -12,7 +12,8 @@ using bench::Program;
 using bench::Shape;
 using bench::Trace;
 
-const bench::Experiment kGoalsHost{.make_testbed = make_sim_host, .host = {32768}, .seed = 1, .duration = 400s};
+const bench::Experiment kGoalsHost{
+    .make_testbed = make_sim_host, .host = {32768}, .seed = 1, .duration = 400s};
 
 Program service_of(Shape shape, double share) {
   return {.name = "service",

@@ -113,13 +113,13 @@ class SimHost final : public bench::Testbed {
 
   void start(const std::vector<Program>& programs) override {
     for (const Program& program : programs) {
-      auto run = must(
-          cache_->open_run({.name = Name::from(program.name),
-                            .reserve_bytes = program.reserve_frames * kPageBytes,
-                            .limit_bytes = program.limit_frames * kPageBytes,
-                            .run_class = program.latency ? channel::Class::latency : channel::Class::batch,
-                            .slowdown_thousandths = static_cast<uint32_t>(std::lround(program.slowdown * 1000))},
-                           {}, now_));
+      auto run = must(cache_->open_run(
+          {.name = Name::from(program.name),
+           .reserve_bytes = program.reserve_frames * kPageBytes,
+           .limit_bytes = program.limit_frames * kPageBytes,
+           .run_class = program.latency ? channel::Class::latency : channel::Class::batch,
+           .slowdown_thousandths = static_cast<uint32_t>(std::lround(program.slowdown * 1000))},
+          {}, now_));
       while (!must(run->reservation_in_hand())) run_for(kSlice);
       programs_.emplace_back(program, std::move(run), ++last_pid_, now_);
     }

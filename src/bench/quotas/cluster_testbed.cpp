@@ -15,15 +15,16 @@ namespace {
 Command command_for(const Cluster& cluster, const Program& program) {
   const Command goal =
       program.slowdown != 0 ? Command{fmt::format("--slowdown={}", program.slowdown)} : Command{};
-  return cluster.command("run") + goal + Command{"--name=" + program.name,
-                                          fmt::format("--reserve={}", program.reserve_frames * kPageBytes),
-                                          fmt::format("--limit={}", program.limit_frames * kPageBytes),
-                                          program.latency ? "--class=latency" : "--class=batch",
-                                          "--",
-                                          sibling_program("farfence-bench"),
-                                          "workload",
-                                          "play",
-                                          nlohmann::json(program).dump()};
+  return cluster.command("run") + goal +
+         Command{"--name=" + program.name,
+                 fmt::format("--reserve={}", program.reserve_frames * kPageBytes),
+                 fmt::format("--limit={}", program.limit_frames * kPageBytes),
+                 program.latency ? "--class=latency" : "--class=batch",
+                 "--",
+                 sibling_program("farfence-bench"),
+                 "workload",
+                 "play",
+                 nlohmann::json(program).dump()};
 }
 
 ClusterOptions options_for(const HostSpec& spec) {
@@ -80,7 +81,8 @@ class ClusterTestbed final : public Testbed {
   [[nodiscard]] std::vector<Progress> progress() const override {
     std::vector<Progress> all;
     for (const Player& player : players_) {
-      all.push_back({player.board().touches, player.board().fetched, player.board().quota_frames, Duration(player.board().waited)});
+      all.push_back({player.board().touches, player.board().fetched, player.board().quota_frames,
+                     Duration(player.board().waited)});
     }
     return all;
   }

@@ -108,9 +108,8 @@ void play(const std::string& program_as_json) {
   while (meter[0].wrong_reads == 0 && waitpid(-1, nullptr, WNOHANG) <= 0 &&
          farfence_get_statistics(&statistics) == FARFENCE_OK) {
     // The touches with the misses, so that both are of one instant.
-    const Progress before =
-        std::exchange(scored, {reader.touches(), statistics.pages_read, statistics.quota_bytes / kPageBytes,
-                               reader.waited()});
+    const Progress before = std::exchange(scored, {reader.touches(), statistics.pages_read,
+                                                   statistics.quota_bytes / kPageBytes, reader.waited()});
     board.touches += scored.touches - before.touches;
     board.fetched += scored.fetched - before.fetched;
     board.quota_frames += scored.quota - before.quota;

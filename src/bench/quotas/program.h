@@ -51,7 +51,8 @@ struct Program {
   bool latency = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Program, shape, pages, rate, hot, other_hot, period, exponent, threads,
-                                   writes, columns, workers, buffer_pages, slowdown, load_period, low_load, seed)
+                                   writes, columns, workers, buffer_pages, slowdown, load_period, low_load,
+                                   seed)
 
 inline constexpr Duration kRequestInterval = 20ms;
 

@@ -37,7 +37,8 @@ double Trace::miss_ratio(size_t program, uint64_t from_touch, uint64_t to_touch)
 
 double Trace::slowdown(size_t index, const Program& program) const {
   const auto touches = static_cast<double>(last(index).touches - first(index).touches);
-  return 1 + to_seconds(last(index).waited - first(index).waited) / (touches * program.threads / program.rate);
+  return 1 +
+         to_seconds(last(index).waited - first(index).waited) / (touches * program.threads / program.rate);
 }
 
 double Trace::frames_moved() const {

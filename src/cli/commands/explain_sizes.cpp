@@ -123,9 +123,9 @@ void print_sizes(const Json& run) {
 
 void print_goal(const Json& goal) {
   say(fmt::format("Its goal is a slowdown of {:g}x. {}", goal.at("slowdown").get<double>(),
-                  goal.contains("measured")
-                      ? fmt::format("Over its last ten seconds it was slowed {:.3f}x.", goal["measured"].get<double>())
-                      : "It is still being measured."));
+                  goal.contains("measured") ? fmt::format("Over its last ten seconds it was slowed {:.3f}x.",
+                                                          goal["measured"].get<double>())
+                                            : "It is still being measured."));
   if (goal.contains("lacking_bytes"))
     say(fmt::format("It needs about {} more cache than it can have.", size_of(goal, "lacking_bytes")));
 }

@@ -108,7 +108,7 @@ std::vector<host::StandingReservation> reservations_from(const Settings& setting
                             .bytes = written.bytes,
                             .copies = written.copies,
                             .room_bytes = written.room_bytes,
-.slowdown_thousandths = static_cast<uint32_t>(written.slowdown_thousandths)});
+                            .slowdown_thousandths = static_cast<uint32_t>(written.slowdown_thousandths)});
   return reservations;
 }
 
@@ -160,7 +160,8 @@ Options host_options() {
              {"cache", Type::size, "Local memory to share among programs"},
              {"listen", Type::address, "This host's address", "127.0.0.1:7401"},
              {"reservations", Type::reservation,
-              "Cache kept for the run of that name, running or not; add +SIZE for room on donors, then ~5% for a goal, then @USER "
+              "Cache kept for the run of that name, running or not; add +SIZE for room on donors, then ~5% "
+              "for a goal, then @USER "
               "unless root runs it, and then :3 for three copies",
               "", Form::list},
              {"socket", Type::path, "Where programs attach", channel::kDefaultSocketPath},

@@ -13,6 +13,8 @@ Options term_options() {
       {"commit-limit", Type::size, "The most far memory to allocate"},
       choice_of("copies", "2|3", "How many failure domains keep each page (default: 2)"),
       {"compress", Type::flag, "Compress pages on the network, which shows donors how well each does"},
+      {"skip-unchanged", Type::flag,
+       "Send no page that was rewritten with the same bytes, which shows donors that it was"},
   };
   return options + share_options();
 }
@@ -22,12 +24,14 @@ Options term_options() {
 Options share_options() {
   return {
       {"reserve", Type::size, "Cache that no neighbour can take; 0 for none"},
-      {"slowdown", Type::slowdown, "Give it the least cache that holds it to this, as in 1.05 or 5%; 0 for no goal"},
+      {"slowdown", Type::slowdown,
+       "Give it the least cache that holds it to this, as in 1.05 or 5%; 0 for no goal"},
       {"reserve-room", Type::size, "Far memory whose room on donors no neighbour can take; 0 for none"},
       {"limit", Type::size, "The most that its share of the cache grows to; 0 for no limit"},
       {"headroom", Type::size, "Further cache for snapshots, pins and locks, which others use until then"},
       {"paging-rate", Type::rate, "The most to fetch, and the most to write back; 0 for no cap"},
-      choice_of("class", "latency|batch", "Unless stated: latency with a reservation or a goal, and otherwise batch"),
+      choice_of("class", "latency|batch",
+                "Unless stated: latency with a reservation or a goal, and otherwise batch"),
   };
 }
 
@@ -71,6 +75,7 @@ Result<channel::RunSpec> spec_from(const Settings& settings, const std::string& 
       .owner = Name::from(settings.get_or<std::string>("owner", "")),
       .compress = settings.flag("compress") ? 1U : 0U,
       .reserve_room_bytes = settings.get_or<uint64_t>("reserve-room", 0),
+      .skips_unchanged = static_cast<uint8_t>(settings.flag("skip-unchanged")),
   };
   spec.set_goal(settings.get_or<uint64_t>("slowdown", 0));
   if (settings.has("class")) {

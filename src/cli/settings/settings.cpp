@@ -82,8 +82,8 @@ Result<WrittenReservation> parse_reservation(std::string text) {
   const auto slowdown = parse_slowdown(tilde == at ? "0" : text.substr(tilde + 1, at - tilde - 1));
   FARFENCE_TRY(slowdown);
   if (*bytes == 0) return fail("'{:.64}' reserves nothing; give it a size, or leave it out", text);
-  return WrittenReservation{*name, *bytes, at == text.size() ? "root" : trimmed(text.substr(at + 1)), copies,
-                            *room, *slowdown};
+  return WrittenReservation{*name,  *bytes, at == text.size() ? "root" : trimmed(text.substr(at + 1)),
+                            copies, *room,  *slowdown};
 }
 
 Result<Parsed> parse(const Option& option, const std::string& text) {

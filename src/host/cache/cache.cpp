@@ -14,8 +14,7 @@ constexpr Duration kQuietTick = 50ms;
 
 struct Parts {
   explicit Parts(const CacheOptions& options)
-      : books{.ledger = Ledger(options.bytes / kPageBytes, options.fence)},
-        steering(books, options) {}
+      : books{.ledger = Ledger(options.bytes / kPageBytes, options.fence)}, steering(books, options) {}
 
   LockedLedger books;
   std::mutex steering_mutex;

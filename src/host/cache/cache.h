@@ -21,9 +21,9 @@ namespace farfence::host {
 struct StandingReservation {
   std::string name;  // A run of this name gets it, whatever it asked for.
   uint64_t bytes = 0;
-  uint32_t user = 0;        // Who may give a run that name, besides root.
-  uint64_t copies = 0;      // The fewest for a run of that name.
-  uint64_t room_bytes = 0;  // On donors.
+  uint32_t user = 0;                  // Who may give a run that name, besides root.
+  uint64_t copies = 0;                // The fewest for a run of that name.
+  uint64_t room_bytes = 0;            // On donors.
   uint32_t slowdown_thousandths = 0;  // The goal of a run that states none.
 
   [[nodiscard]] bool allows(uint32_t other) const { return other == 0 || other == user; }

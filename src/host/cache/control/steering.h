@@ -40,7 +40,7 @@ struct SteeredRun {
   ProcessorUse user_use;
   Outlook outlook;
   std::optional<Goal> goal;
-  Instant last_had_enough;  // For that goal.
+  Instant last_had_enough;    // For that goal.
   uint64_t least_frames = 0;  // Its reservation, or a window.
 
   // Of its largest process.

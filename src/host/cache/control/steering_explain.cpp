@@ -85,7 +85,8 @@ nlohmann::json Steering::explain(const SteeredRun& steered) const {
   if (steered.tenant.turn) answer["jobs_ahead"] = steered.tenant.turn->place;
   if (goal != 0) {
     answer["goal"] = {{"slowdown", goal / 1000.0}};
-    if (steered.goal && steered.goal->window()) answer["goal"]["measured"] = steered.goal->window()->slowdown();
+    if (steered.goal && steered.goal->window())
+      answer["goal"]["measured"] = steered.goal->window()->slowdown();
     if (const auto frames = frames_lacking(steered)) answer["goal"]["lacking_bytes"] = *frames * kPageBytes;
   }
   return answer;

@@ -15,9 +15,8 @@ constexpr double kCostPerWait = 1.15;  // Nobody times eviction's interrupts, or
 void Steering::follow_goals(Instant now) {
   const Duration length = now - std::exchange(goals_followed_, now);
   for (SteeredRun& steered : runs_) {
-    Goal::Step step{.length = length,
-                    .usual_seconds_per_miss = seconds_per_miss_,
-                    .least = steered.least_frames};
+    Goal::Step step{
+        .length = length, .usual_seconds_per_miss = seconds_per_miss_, .least = steered.least_frames};
     for (Account* account : steered.accounts) {
       const Account::Stalls stalls = account->take_stalls(Account::for_goal);
       if (!steered.goal) continue;

@@ -51,7 +51,7 @@ struct Tenant {
   bool latency = false;
   uint64_t for_goal = 0;  // What it needs for its goal, if it has one.
   uint64_t entitled = 0;  // How much of that goes before jobs' shares.
-  Curve measured;  // Stall time for each unit of running time.
+  Curve measured;         // Stall time for each unit of running time.
   // The same from evidence alone: no page is presumed to be used, and one that is read ahead counts as a
   // miss.
   Curve witnessed;

@@ -125,9 +125,9 @@ struct RunEntry {
   uint64_t stated_limit = kUnlimited;
   uint64_t stated_headroom = 0;
   uint32_t slowdown_thousandths = 0;  // Its goal, if it has one.
-  Room room;                  // What its memory cgroups leave it.
-  std::map<int, Room> rooms;  // By pid: what is left by cgroups that hold only a part of the run.
-  uint64_t standing = 0;      // From the host's configuration. Such a record outlives its run.
+  Room room;                          // What its memory cgroups leave it.
+  std::map<int, Room> rooms;          // By pid: what is left by cgroups that hold only a part of the run.
+  uint64_t standing = 0;              // From the host's configuration. Such a record outlives its run.
   bool open = true;
   Instant held_until;  // Any other closed run is a hold: it keeps its reservation for a restart until then.
 
@@ -145,7 +145,7 @@ struct RunEntry {
   bool fills_its_turn = false;  // It is about to use all its quota, so none of that is lent.
   uint64_t fair_share = 0;
   uint64_t enough = kUnlimited;  // For its goal.
-  uint64_t allowance = 0;  // Of its members together.
+  uint64_t allowance = 0;        // Of its members together.
   // The working minimums that its share has no room for. Like local memory, they lie beside the cache.
   uint64_t beside_cache = 0;
   uint64_t changes = 0;  // Pages that its parents had copied or brought in, by the time of their last forks.

@@ -126,6 +126,7 @@ void Runs::apply(Run& run, const channel::RunSpec& spec) const {
     run.record.spec.commit = limits_.usual_commit;
   run.terms.latency_class = in_effect(spec, run.record).is_latency_class();
   run.terms.compress = spec.compress != 0;
+  run.terms.skips_unchanged = spec.skips_unchanged != 0;
   run.terms.looks_ahead = spec.look_ahead == channel::LookAhead::on;
   run.terms.commit = run.record.spec.commit;
   run.terms.fetch_cap.set_rate(spec.paging_bits_per_second);
