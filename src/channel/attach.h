@@ -69,8 +69,9 @@ struct RunSpec {
   uint32_t slowdown_thousandths = 0;    // Its goal, such as 1050. Zero is none.
   uint32_t room_wait_ms = 0;            // How long it may stand in line for its reserved room. See RoomLine.
   LookAhead look_ahead = LookAhead::absent;
-  uint8_t skips_unchanged = 0;  // Nonzero: see RunTerms.
-  Spare<6> spare{};  // Its size is fixed, so give each new field as few bytes as will do, the wider first.
+  uint8_t skips_unchanged = 0;         // Nonzero: see RunTerms.
+  uint8_t keeps_runtime_defaults = 0;  // Nonzero: its runtimes get no settings. Only its processes read it.
+  Spare<5> spare{};  // Its size is fixed, so give each new field as few bytes as will do, the wider first.
 
   void set_goal(uint32_t thousandths) {
     slowdown_thousandths = thousandths;

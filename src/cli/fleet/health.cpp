@@ -508,6 +508,23 @@ void check_held_cache(const Survey& survey, Problems& problems) {
        "Continue or end the stopped run, or give the other a reservation with `farfence set`."});
 }
 
+void check_goals(const Survey& survey, Problems& problems) {
+  std::vector<std::string> missed;
+  for (const Node& host : survey.hosts) {
+    for (const Json& one : list_of(host, "missed_goals")) {
+      missed.push_back(fmt::format("{} on {} is slowed {:.3f}x against a goal of {:g}x, and lacks about {}",
+                                   one.value("name", ""), host.name, one.value("slowdown", 0.0),
+                                   one.value("goal", 0.0), format_size(one.at("lacking_bytes"))));
+    }
+  }
+  if (missed.empty()) return;
+  problems.push_back({"GOAL_MISSED", "warn", some_of(missed),
+                      "The cache is too small for all its services, or a limit holds that one back.",
+                      "Move a service to another host, enlarge the cache with `farfence set-host`, or raise "
+                      "the limit or the "
+                      "slowdown with `farfence set`."});
+}
+
 Problems problems_in(const Survey& survey) {
   if (no_seed_answers(survey)) {
     return {{"NO_ANSWER", "error", "no seed answers: " + some_of(silences(survey.donors)),
@@ -529,6 +546,7 @@ Problems problems_in(const Survey& survey) {
   check_reserved_rooms(survey, problems);
   check_reservations(survey, problems);
   check_held_cache(survey, problems);
+  check_goals(survey, problems);
   check_cgroups(survey, problems);
   check_unpaged(survey, problems);
   check_work(survey, problems);

@@ -66,6 +66,12 @@ TEST_F(Health, WarnsOfCacheThatAStoppedRunKeepsFromAService) {
   EXPECT_EQ(verdict(), "warn CACHE_HELD");
 }
 
+TEST_F(Health, WarnsOfAGoalThatDoesNotFit) {
+  host()["missed_goals"] =
+      Json::array({{{"name", "graph"}, {"goal", 1.05}, {"slowdown", 1.2}, {"lacking_bytes", kExtentBytes}}});
+  EXPECT_EQ(verdict(), "warn GOAL_MISSED");
+}
+
 TEST_F(Health, AllIsWell) {
   EXPECT_EQ(verdict(), "ok");
   EXPECT_TRUE(objections_to_stopping(survey, survey.donors[0]).empty());

@@ -46,6 +46,8 @@ Options run_options() {
        "If donors lack its --reserve-room, stand in line for up to this long"},
       choice_of("heap", "far|local", "With local, only what the program gets from libfarfence is far", "far"),
       choice_of("attach", "late|at-once", "With late, a process is not paged while it is small", "late"),
+      choice_of("runtime-settings", "on|off",
+                "Give a service's JVM, Node or Go settings for far memory, where you set none", "on"),
       // With move, the query p99 falls by up to two thirds where other work takes cores for milliseconds. It
       // is no default because it can undo a change of a thread's affinity. Choose it on such a host, for a
       // service whose threads nobody pins: journal/threads-without-a-core.md.
@@ -76,6 +78,7 @@ Result<channel::RunSpec> spec_from(const Settings& settings, const std::string& 
       .compress = settings.flag("compress") ? 1U : 0U,
       .reserve_room_bytes = settings.get_or<uint64_t>("reserve-room", 0),
       .skips_unchanged = static_cast<uint8_t>(settings.flag("skip-unchanged")),
+      .keeps_runtime_defaults = static_cast<uint8_t>(settings.get("runtime-settings") == "off"),
   };
   spec.set_goal(settings.get_or<uint64_t>("slowdown", 0));
   if (settings.has("class")) {

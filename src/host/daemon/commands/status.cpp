@@ -266,6 +266,11 @@ void add_runs(Json& status, const HostParts& host) {
   status["held_cache"] = Json::array();
   for (const auto& [service, holder, bytes] : host.cache.holdups())
     status["held_cache"].push_back({{"service", service}, {"holder", holder}, {"bytes", bytes}});
+  status["missed_goals"] = Json::array();
+  for (const auto& [name, goal, slowdown, lacking] : host.cache.missed_goals()) {
+    status["missed_goals"].push_back(
+        {{"name", name}, {"goal", goal}, {"slowdown", slowdown}, {"lacking_bytes", lacking}});
+  }
 }
 
 void add_donors(Json& status, const HostParts& host, PartitionReport& total, const Hearing& hearing) {
