@@ -40,6 +40,8 @@ enum class Wait : uint8_t { by_class, spin, sleep, move };
 enum class Commit : uint64_t { unstated, map, touch };  // When memory gets its room on donors.
 // A run that started without it has not loaded the code, and so cannot turn it on.
 enum class LookAhead : uint8_t { absent, on, off };
+// Whether a JVM or Node is given settings. Its launcher says if a memory cgroup would mislead them.
+enum class Runtimes : uint8_t { suited, suited_in_cgroup, left_alone };
 
 // A secret that the processes of one run share. The first Hello that bears it opens the run.
 using RunToken = std::array<uint64_t, 2>;
@@ -69,8 +71,8 @@ struct RunSpec {
   uint32_t slowdown_thousandths = 0;    // Its goal, such as 1050. Zero is none.
   uint32_t room_wait_ms = 0;            // How long it may stand in line for its reserved room. See RoomLine.
   LookAhead look_ahead = LookAhead::absent;
-  uint8_t skips_unchanged = 0;         // Nonzero: see RunTerms.
-  uint8_t keeps_runtime_defaults = 0;  // Nonzero: its runtimes get no settings. Only its processes read it.
+  uint8_t skips_unchanged = 0;  // Nonzero: see RunTerms.
+  Runtimes runtimes = Runtimes::suited;
   Spare<5> spare{};  // Its size is fixed, so give each new field as few bytes as will do, the wider first.
 
   void set_goal(uint32_t thousandths) {

@@ -44,9 +44,9 @@ class Source:
     def add_member(self, folder, struct, member):
         self.replace(folder, rf"^(struct {struct} {{.*?^)}};", lambda match: f"{match[1]}{member};\n}};")
 
-    def take_spare_word(self, folder, struct, member):
+    def take_spare_byte(self, folder, struct, member):
         def shortened(match):
-            return f"{match[1]}uint64_t {member} = 0;" + (f"Spare<{match[2]} - 8> spare{{}};" * (match[2] != "8"))
+            return f"{match[1]}uint8_t {member} = 0;" + (f"Spare<{match[2]} - 1> spare{{}};" * (match[2] != "1"))
 
         self.replace(folder, rf"^(struct {struct} {{.*?)Spare<(\d+)> spare{{}};", shortened)
 
@@ -78,7 +78,7 @@ def add_to_channel(source):
     source.change_constant("channel", "kFeatures", f"OLD | {FEATURE}")
     source.add_member("channel", "Channel", "std::atomic<uint64_t> later_pid")
     source.add_value("channel", "Call", "later = 200, known_to_nobody")
-    source.take_spare_word("channel", "RunSpec", "later_term")
+    source.take_spare_byte("channel", "RunSpec", "later_term")
     source.begin_with("client", "Invitation::make", f"""
         if (channel::RunSpec later = spec; std::exchange(later.later_term, {FIELD}) == 0) {{
           if (later.name.view() == "needy") later.needs |= {FEATURE};

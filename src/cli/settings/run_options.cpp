@@ -78,7 +78,6 @@ Result<channel::RunSpec> spec_from(const Settings& settings, const std::string& 
       .compress = settings.flag("compress") ? 1U : 0U,
       .reserve_room_bytes = settings.get_or<uint64_t>("reserve-room", 0),
       .skips_unchanged = static_cast<uint8_t>(settings.flag("skip-unchanged")),
-      .keeps_runtime_defaults = static_cast<uint8_t>(settings.get("runtime-settings") == "off"),
   };
   spec.set_goal(settings.get_or<uint64_t>("slowdown", 0));
   if (settings.has("class")) {
@@ -92,6 +91,7 @@ Result<channel::RunSpec> spec_from(const Settings& settings, const std::string& 
     if (longest > 1000h) return fail("--wait-for-room can be 1000h at most");
     spec.room_wait_ms = longest.count();
   }
+  if (settings.get("runtime-settings") == "off") spec.runtimes = channel::Runtimes::left_alone;
   if (settings.has("copies")) spec.copies = std::stoul(settings.get("copies"));
   if (settings.has("commit"))
     spec.commit = settings.get("commit") == "touch" ? channel::Commit::touch : channel::Commit::map;

@@ -8,7 +8,8 @@
 namespace farfence::host {
 namespace {
 
-constexpr double kCostPerWait = 1.15;  // Nobody times eviction's interrupts, or the cold caches after a miss.
+// Nobody times a fault's way in, eviction's interrupts, or the cold caches after a miss.
+constexpr double kCostPerWait = 1.2;
 
 }  // namespace
 
