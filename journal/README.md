@@ -48,7 +48,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [lost-cores](lost-cores.md) | A stand-in for a donor's readers, a poller that never rests, and keeping cores awake |
 | [hint-batches](hint-batches.md) | A batch of hints is spread over both copies and several pollers |
 | [writes](writes.md) | A page that is likely to be written is mapped dirty at once |
-| [unchanged-pages](unchanged-pages.md) | A dirty page that proves unchanged is not sent; why changed parts are not sent alone |
+| [unchanged-pages](unchanged-pages.md) | A dirty page that proves unchanged is not sent, by an option that is off for what it shows donors; why changed parts are not sent alone |
 | [first-writes](first-writes.md) | What failed to make first writes cheaper; the lock's share of a write-back |
 | [store-stalls](store-stalls.md) | What holds graph stores back |
 | [client-spinning](client-spinning.md) | A process spins for the daemon only while its CPU is idle |

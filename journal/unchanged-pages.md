@@ -1,4 +1,4 @@
-# A dirty page that proves unchanged is not sent
+# A dirty page that proves unchanged is not sent, if the run asks for that
 
 **Problem.** Many dirty pages leave as they came. Python and memcached raise a reference count and lower it again, and a page that was [mapped writable on a guess](writes.md) may never be written.
 Each still went to two donors, whose links are a large fleet's limit. An earlier trial was taken out because it gained no time, and its argument about repair was delicate.
@@ -15,8 +15,22 @@ The extent must also have all its complete copies at that moment. The earlier tr
 
 Nothing on the wire, in a store or in the host's state changes. A new daemon and a child of `fork` have no notes, so they send their dirty pages once.
 
-**What donors learn.** A page that was written and is unchanged now looks like one that was only read. Somebody who sees the traffic, knows that a page was written, and controls all that was written to it, can so tell whether that equalled what it held.
-Pages of zeros already give a sign of that kind. No length or place within a page is shown, and no nonce is used for anything that is sent. We judged that worth the bytes.
+## It is off by default
+
+A page that was written and is unchanged now looks like one that was only read. We first judged that worth the bytes, and narrowed the promise to say that donors learn which pages were changed. Then we checked what 0.6.1 had promised and shown.
+
+| What donors and the traffic show | 0.6.1 | With skipping |
+|---|---|---|
+| Which pages are fetched, and when | Yes | Yes |
+| Which have been written, or were mapped writable on a guess | Yes | Only if they changed |
+| That a page is all zeros | Yes | Yes |
+| **Whether new bytes equal the old ones** | No. Each version has other ciphertext | **Yes** |
+
+0.6.1 promised that donors learn only the lengths of compressed pages. What they saw came from where a program reads and writes, and, zeros apart, never from what it writes. So they could not tell before.
+With skipping, somebody who has a guess written over a secret learns whether it was right, and donors can tell memcached's `get` from its `set`. [Compression](compression.md) is off by default for a leak of that kind.
+
+So the promise is restored, and skipping needs `--skip-unchanged`. The default loses bytes and no time: memcached writes 0.55 pages a query again, for 0.45.
+We did not tie it to `--compress`, whose users have accepted only that lengths show. A test requires that by default every rewritten page is sent.
 
 ## What it spares
 
@@ -64,7 +78,7 @@ Two thirds of memcached's changed pages differ in one part of 512 bytes, so patc
 | A sealed list of changes beside the page | A new store format, and changes to syncs, rescues, audits and clones |
 | Keeping the changes on the host | The frame would be reused before two donors held the page |
 
-With any of the first three, 0.6.1 could no longer take a program back.
+With any of the first three, 0.6.1 could no longer take a program back. Each would also show donors how much of a page has changed, so it could only be a further option.
 
 The gain is also narrower than it looks. Links carry as much each way, and a donor takes two bytes in for each that is written, and sends one out for each that is read. So writes bind only a program that writes back over half of what it fetches.
 A service with 30% writes does not, and a rewriting scan changes every part. A fleet that ran only memcached could serve at most 1.7 times as much, by 0.47 pages written and 0.56 read for each query.

@@ -107,7 +107,7 @@ class Recorder:
 
     def __init__(self, record, socket, name, seed, *, spawn=subprocess.Popen, plain=False, roles="rws", size=32 * MiB,
                  piece=None, reserve=0, limit=0, commit_limit=0, run_class=None, wrapper=(), seals=False, copies=None,
-                 commit=None, look_ahead=False, wait=None):
+                 commit=None, look_ahead=False, wait=None, skip_unchanged=False):
         self.name, self.piece = name, piece or size
         self.dir = Path(record) / f"{name}-{seed}"
         self.dir.mkdir(parents=True)
@@ -119,7 +119,7 @@ class Recorder:
         if plain:
             terms = flags(socket=socket, name=name, reserve=reserve, limit=limit or None,
                           commit_limit=commit_limit or None, copies=copies, commit=commit, look_ahead=look_ahead,
-                          wait=wait, **{"class": run_class})
+                          wait=wait, skip_unchanged=skip_unchanged, **{"class": run_class})
             argv = [FARFENCE, "run", *terms, "--", *wrapper, CLIENTS / "recorder_plain", *work]
         else:
             argv = [CLIENTS / "recorder_library", *work, socket, name, reserve, limit, commit_limit,

@@ -44,7 +44,7 @@ def start_recorders(rig):
         rig.recorder("forking", host=0, plain=True, roles="rwsf", reserve=2 * MiB),
         rig.recorder("moving", host=0, plain=True, roles="vvx", size=MiB, limit=6 * MiB),
         rig.recorder("service", host=0, roles="hhr", size=16 * MiB, reserve=2 * MiB, run_class="latency"),
-        rig.recorder("borrowing", host=0, plain=True, roles="bbf", size=8 * MiB, limit=2 * MiB),
+        rig.recorder("borrowing", host=0, plain=True, roles="bbf", size=8 * MiB, limit=2 * MiB, skip_unchanged=True),
         rig.recorder("unbounded", host=0, roles="hs", limit=0),
         rig.recorder("pinning", host=0, plain=True, roles="iif", size=4 * MiB, limit=MiB),
         rig.recorder("holding", host=1, roles="ooi", size=4 * MiB, limit=MiB, run_class="latency"),

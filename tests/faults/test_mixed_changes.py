@@ -97,7 +97,7 @@ def test_mixed_changes(own_network, make_cluster, seed):
         rig.clean_recorder(host=1, roles="r", size=16 * MiB).do("work")
         boxed_recorder(rig, runc).do("work")
         rig.recorder(host=1, plain=True, roles="rwsf", look_ahead=True).do("work")
-        rig.recorder(host=1, roles="bb", size=8 * MiB, limit=2 * MiB).do("work")
+        rig.recorder(host=1, plain=True, roles="bb", size=8 * MiB, limit=2 * MiB, skip_unchanged=True).do("work")
         rig.recorder(host=1, plain=True, roles="mmx", size=MiB, limit=3 * MiB, commit="touch").do("work")
         dice = random.Random(seed)
         change_keys_and_delete_files(rig, dice, lambda: hinder(rig, dice))

@@ -70,6 +70,7 @@ Daemon::Run* Daemon::open_run(const std::shared_ptr<channel::RunSpec>& spec) {
   };
   run.terms.latency_class = spec->reserve_bytes != 0;
   run.terms.compress = spec->compress != 0;
+  run.terms.skips_unchanged = spec->skips_unchanged != 0;
   cache_thread_.wake();
   return &run;
 }

@@ -36,6 +36,7 @@ void HostNode::launch() {
   if (stage_.dice.chance(0.4)) spec->reserve_bytes = stage_.between(40, 100) * kPageBytes;
   if (stage_.dice.chance(0.8)) spec->limit_bytes = spec->reserve_bytes + stage_.between(64, 120) * kPageBytes;
   spec->compress = launches_ % 3 == 0 ? 1 : 0;
+  spec->skips_unchanged = launches_ % 4 != 0 ? 1 : 0;
   if (stage_.has_third_copies && stage_.dice.chance(0.7)) spec->copies = 3;
   if (stage_.commits_on_touch && stage_.dice.chance(0.8)) spec->commit = channel::Commit::touch;
   auto process = std::make_unique<Process>(stage_, promises_, state_.id, name, spec);

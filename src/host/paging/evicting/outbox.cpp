@@ -50,7 +50,8 @@ void Outbox::fill(uint32_t slot, Page page, Instant now) {
   slots_[slot].page = page;
   slot_of_.insert(page, slot);
   share_.set_busy(true);
-  const bool compare = odds_.favour_next() && context_.table.originals.may_have(page);
+  const bool compare =
+      context_.run.skips_unchanged && odds_.favour_next() && context_.table.originals.may_have(page);
   compare ? post(uncompared_, slot, Slot::Stage::uncompared, now) : enqueue(slot, now);
 }
 

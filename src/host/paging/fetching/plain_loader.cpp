@@ -153,7 +153,8 @@ void PlainLoader::finish(const Delivery& delivery, Instant now) {
     const bool only_copy = table.lost() != 0 && table.version(item.page) == kLostVersion;
     if (only_copy) table.set_version(item.page, item.version);
     if (only_copy && context_.channel.holds.forking) context_.sole_copy_under_fork = true;
-    if (item.version != 0 && !only_copy) table.originals.note(item.page, item.seal, quota, need_of);
+    if (context_.run.skips_unchanged && item.version != 0 && !only_copy)
+      table.originals.note(item.page, item.seal, quota, need_of);
     const bool dirty = item.writable || only_copy || item.fate == Fate::was_present;
     table.set_state(item.page, dirty ? PageState::dirty : PageState::clean, /*unlisted=*/true);
     context_.log.add({.time = now,
