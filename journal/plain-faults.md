@@ -63,7 +63,8 @@ None was kept.
 - The model first missed a planted lost wake-up, because its eviction never rested and so woke the thread later.
 
 A fault on a released page is believed only if its thread comes back after a waking. But any second report counted as that, also one that a worker had read before. The page was then poisoned, and raised `SIGBUS` once it was mapped again.
-The simulator found it, in seed 486, and 0.6.1 has the same rule. Now the report must have been read after the pass that woke the thread began. A report that is read during that very pass can still be believed; no run has shown that.
+The simulator found it, in seed 486, and 0.6.1 has the same rule. The first cure asked that the report be read after the pass that woke the thread began. That still believed one which another worker read during the pass, before the waking.
+No run showed it, but a unit test does. So the rule is now that the reading must have begun after the waking ended, by the clock. A waking takes every unread report of its page with it, so such a report is of a new fault.
 
 ## What is left
 

@@ -26,7 +26,7 @@ struct Fault {
   bool nudged = false;   // A thread spins for it. Only `page` and `write` are known, and `write` is a guess.
   int thread = 0;        // That sleeps on it, as its own process knows it.
   uint64_t instruction = 0;  // The address of the one that faulted. Only a nudge tells it.
-  Instant read_at = kNever;  // When a worker learnt of it.
+  Instant read_at = kNever;  // When a worker began to read it.
   Duration unread{};         // How long before that it happened, as far as is known.
 
   [[nodiscard]] Duration kept_until(Instant now) const { return now - std::min(read_at, now); }

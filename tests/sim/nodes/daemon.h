@@ -116,6 +116,7 @@ class Service final : private host::AddressSpace, private host::Surroundings, pr
 
   std::optional<std::vector<host::ResidentRun>> resident(PageRange pages) override;
   void wake_for_faults() override { pooled_.wake_for_faults(); }
+  [[nodiscard]] Instant read_clock() const override { return daemon_.now(); }
   void ring_evictor() override;
   void wake_caller() override;
   void stop_process(std::string_view reason) override;

@@ -67,8 +67,8 @@ Instant Faults::serve(FaultList& faults, Errands& errands, Instant now) {
   for (const Fault& fault : faults) {
     if (fault.hinted && !fault.guessed) served(fault);
   }
-  stale_faults_.wake_threads(context_.space, now);
-  long_waits_.wake_threads(context_.space, now);
+  stale_faults_.wake_threads(context_.space, context_.surroundings);
+  long_waits_.wake_threads(context_.space, context_.surroundings);
   return waiting_.empty() ? kNever : backoff_.next_look(now);
 }
 

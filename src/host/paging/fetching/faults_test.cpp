@@ -29,9 +29,12 @@ struct NotingSpace : AddressSpace {
   }
   bool protect(PageRange /*pages*/) override { return true; }
   bool poison(Page /*page*/) override { return false; }
-  void wake(PageRange pages) override { woken.push_back(pages.first); }
+  void wake(PageRange pages) override {
+    if (meanwhile) std::exchange(meanwhile, {})();
+    woken.push_back(pages.first);
+  }
 
-  std::function<void()> meanwhile;  // During the next call of install or unprotect.
+  std::function<void()> meanwhile;  // During the next call of install, unprotect or wake.
   Stop stop = Stop::none;           // Of every page.
   Pages installed;
   std::vector<Page> woken;
@@ -48,7 +51,9 @@ struct Solitude : Surroundings, Sender {
   void send(Address /*to*/, Traffic /*traffic*/, Bytes /*head*/, Bytes /*payload*/) override {
     ADD_FAILURE() << "zeros need no donor";
   }
+  [[nodiscard]] Instant read_clock() const override { return time; }
 
+  Instant time{};
   bool woken_for_faults = false;
   bool woken_for_upkeep = false;
 };
@@ -58,9 +63,14 @@ TEST(StaleFaults, OnlyAReportThatWasReadAfterTheWakingHasComeBack) {
   StaleFaults stale;
   const Fault old{.page = 7, .read_at = Instant{} + 1s};
   EXPECT_FALSE(stale.came_back(old, 0));
-  stale.wake_threads(space, Instant{} + 2s);
+  Solitude surroundings;
+  surroundings.time = Instant{} + 2s;
+  const Fault read_meanwhile{.page = 7, .read_at = Instant{} + 3s};
+  space.meanwhile = [&] { surroundings.time = Instant{} + 4s; };
+  stale.wake_threads(space, surroundings);
   EXPECT_FALSE(stale.came_back(old, 0));
-  EXPECT_TRUE(stale.came_back({.page = 7, .read_at = Instant{} + 3s}, 0));
+  EXPECT_FALSE(stale.came_back(read_meanwhile, 0));
+  EXPECT_TRUE(stale.came_back({.page = 7, .read_at = Instant{} + 5s}, 0));
 }
 
 class LoneProcess : public testing::Test {
