@@ -25,8 +25,8 @@ class StaleFaults {
     return false;
   }
 
-  // After each batch of reports, since two in one batch may both be old. Other workers read reports meanwhile,
-  // so a waking is dated by its end, as a report is by the start of its reading.
+  // After each batch of reports, since two in one batch may both be old. Other workers read reports
+  // meanwhile, so a waking is dated by its end, as a report is by the start of its reading.
   void wake_threads(AddressSpace& space, const Surroundings& surroundings) {
     for (const Page page : raised_) {
       space.wake({page, 1});
