@@ -116,7 +116,6 @@ add_library(farfence_host STATIC
   daemon/door/handshake.cpp
   daemon/door/room_line.cpp
   daemon/host_daemon.cpp
-  daemon/java_options.cpp
   daemon/operators_port.cpp
   daemon/pool_threads.cpp
   daemon/processes/admission.cpp

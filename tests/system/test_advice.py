@@ -2,14 +2,8 @@
 
 import json
 import re
-import shutil
-import sys
-
-import pytest
 
 from local_cluster import FARFENCE, MiB, wait_until
-
-TUNED = ["-Xmn32m", "-XX:-G1UseAdaptiveIHOP", "-XX:InitiatingHeapOccupancyPercent=80"]
 
 
 def explain(cluster, name, *words):
@@ -42,16 +36,6 @@ def test_it_refuses_what_is_no_slowdown(cluster):
     for text in "1", "0.5", "fast", "", "nan", "2 times":
         result = cluster.cli("explain", "it", "--slowdown", text, check=False)
         assert result.returncode == 2 and "--slowdown" in result.stderr
-
-
-@pytest.mark.parametrize("options, advised", [([], True), (TUNED[:1], True), (TUNED, False)])
-def test_it_points_a_jvm_to_the_manuals_options(cluster, tmp_path, options, advised):
-    """Python stands in for the JVM, under its name."""
-    java = shutil.copy(sys.executable, tmp_path / "java")
-    process = cluster.start([java, "-uc", "import time; b = bytearray(64 << 20); print(); time.sleep(600)", *options],
-                            name="jvm")
-    assert process.stdout.readline()
-    assert (" ".join(TUNED) in cluster.cli("explain", "jvm").stdout) == advised
 
 
 def test_it_knows_the_most_that_the_host_would_grant(cluster):

@@ -160,12 +160,6 @@ void print_advice(const Json& run, double slowdown) {
         "It takes turns with jobs that do not fit the cache beside it, and is number {} in the line.",
         run.at("jobs_ahead").get<uint64_t>() + 1));
   }
-  if (run.value("untuned_jvm", false)) {
-    say("Its JVM's default options sweep the heap, and push hot pages out. Try those in the manual "
-        "(programs.md, "
-        "\"Java services\"):");
-    say("  -Xmn32m -XX:-G1UseAdaptiveIHOP -XX:InitiatingHeapOccupancyPercent=80");
-  }
 }
 
 }  // namespace farfence::cli

@@ -71,9 +71,8 @@ std::optional<std::string> find_program(const std::string& name) {
 }
 
 // So many leave half of the cgroup free, if each has its 9 MiB. A wrapper and its child always fit.
-uint64_t count_small_heaps() {
+uint64_t count_small_heaps(const MemoryBound& bound) {
   constexpr uint64_t kBytesForEach = 18 << 20;
-  const MemoryBound bound = tightest(memory_bounds());
   return bound.kind == MemoryBound::Kind::machine ? 0 : std::max<uint64_t>(bound.bytes() / kBytesForEach, 2);
 }
 
@@ -200,7 +199,10 @@ LaunchFailure launch_as(Place place, Invitation& invitation, const std::vector<s
   if (!library) return {library.error()};
 
   channel::RunSpec& spec = invitation.hello.spec;
-  if (starts_small(spec)) spec.small_heaps = count_small_heaps();
+  const MemoryBound bound = tightest(memory_bounds());
+  if (starts_small(spec)) spec.small_heaps = count_small_heaps(bound);
+  if (spec.runtimes == channel::Runtimes::suited && bound.kind != MemoryBound::Kind::machine)
+    spec.runtimes = channel::Runtimes::suited_in_cgroup;
   if (const MaybeFailure failure = place == Place::first ? open_run(invitation) : std::nullopt)
     return {failure->reason.c_str()};
   if (prospect.kind != Prospect::Kind::refused) invite(invitation, *library, prospect);

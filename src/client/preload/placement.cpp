@@ -8,12 +8,14 @@
 #include "client/memory/spare_mappings.h"
 #include "client/os/libc_names.h"
 #include "client/preload/heaps.h"
+#include "client/preload/runtimes.h"
 #include "client/preload/served_calls.h"
 #include "client/traps/go_runtime.h"
 
 namespace farfence::client {
 namespace {
 
+constexpr uintptr_t kBelowZgc = uintptr_t{1} << 40;
 constexpr size_t kVastBytes = size_t{240} << 30;  // More would leave no room for the rest of the program.
 constexpr PageRange kVastPlace{kArenaPages / 4, kArenaPages / 4 * 3};
 // As much as a process may write by default. Kuzu also maps most of the machine's size beside it.
@@ -31,12 +33,16 @@ bool is_for_code_nearby(uintptr_t hint, size_t bytes) {
 // Newer JVMs demand the low addresses that older ones hinted at. Both do without them if they must. ZGC's are
 // higher, and it cannot.
 bool is_for_low_java_heap(uintptr_t address, int protection, int flags) {
-  constexpr uintptr_t kBelowZgc = uintptr_t{1} << 40;
   const auto is_jvm = [](dl_phdr_info* object, size_t, void*) {
     return std::strstr(object->dlpi_name, "/libjvm.so") != nullptr ? 1 : 0;
   };
   return flags == (kAnonymous | MAP_FIXED_NOREPLACE) && protection == PROT_NONE && address < kBelowZgc &&
          for_each_object(is_jvm, nullptr) != 0;
+}
+
+// Older JVMs only hint at the addresses that ZGC needs.
+bool is_for_zgc(uintptr_t hint, int protection) {
+  return has_zgc() && protection == PROT_NONE && hint >= kBelowZgc && hint < kWindowAddress;
 }
 
 // InnoDB, .NET, GHC and Kuzu map more than fits, and use it from the bottom. So it begins in the arena.
@@ -66,7 +72,7 @@ std::optional<long> place_specially(Attachment& attachment, const SystemCall& ca
   if ((flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0 ||
       !attachment.calls.would_place_far(protection, flags))
     return std::nullopt;
-  if (is_for_code_nearby(address, bytes) && !early.is_continued_by(call))
+  if ((is_for_code_nearby(address, bytes) && !early.is_continued_by(call)) || is_for_zgc(address, protection))
     return SpareMappings::call_beside(attachment.host.mutex, SYS_mmap, arguments);
   if (bytes > kVastBytes && (protection == PROT_NONE || (protection == kReadWrite &&
                                                          attachment.host.evictor.channel().commits_on_touch)))

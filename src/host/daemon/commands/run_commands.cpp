@@ -9,7 +9,6 @@
 #include "admin/container_names.h"
 #include "base/names.h"
 #include "host/daemon/commands/local_memory.h"
-#include "host/daemon/java_options.h"
 #include "host/daemon/processes/admission.h"
 #include "host/daemon/processes/processes.h"
 #include "host/daemon/processes/run_members.h"
@@ -101,9 +100,6 @@ Json explain(const HostParts& host, const Run& run) {
     answer["reservable_bytes"] =
         std::min(answer.value("reservable_bytes", left), left - std::min(left, headroom));
   answer["outbox_bytes"] = run.cache->holding().in_outboxes * kPageBytes;
-  answer["untuned_jvm"] = std::ranges::any_of(host.processes.census().living, [&](const auto& process) {
-    return process->origin().run.get() == &run && is_untuned_jvm(process->pid());
-  });
   answer["unpaged"] = describe_unpaged(host.runs, run);
   answer["waits"] = host.stalls.explain(run);
   answer["paging_bits_per_second"] = host.runs.spec_of(run).paging_bits_per_second;
