@@ -19,7 +19,7 @@ namespace farfence::client {
 
 // One for each look that may run at once.
 struct alignas(64) LookedAt {
-  static constexpr size_t kMostPages = 256;
+  static constexpr size_t kMostPages = 512;
 
   std::atomic<uint32_t> turns;  // Odd during a look.
   void* buffers;                // Its looks' own.

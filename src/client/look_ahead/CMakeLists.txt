@@ -1,5 +1,5 @@
-set(interpreter code.cpp integer_instructions.cpp machine.cpp memory.cpp strings.cpp translation.cpp vector_instructions.cpp
-  writer.cpp)
+set(interpreter assembler.cpp code.cpp integer_instructions.cpp libc_functions.cpp machine.cpp memory.cpp native.cpp
+  strings.cpp translation.cpp vector_instructions.cpp writer.cpp)
 add_library(farfence_interpreter OBJECT ${interpreter})
 farfence_loaded_code(farfence_interpreter)
 # A value's two words are stored one by one, and a load of both at once would wait for that.

@@ -81,7 +81,7 @@ class IntegerInstruction {
   // A load fills a whole register.
   bool move_or_load() {
     if (!is_memory(in_[1]) || width_ < 32) return assign(out_.source(in_[1]));
-    out_.add_at(in_[1], FARFENCE_ADDRESSED(in_[1].size, load, in_[1]), out_.slot_of(in_[0]));
+    out_.add_at(in_[1], FARFENCE_SIZED(in_[1].size, load), out_.slot_of(in_[0]));
     return true;
   }
 
@@ -277,7 +277,7 @@ bool IntegerInstruction::write_move() {
     case ZYDIS_MNEMONIC_CDQE:
       return assign({widened(in_[1], true)});
     case ZYDIS_MNEMONIC_LEA:
-      out_.add_at(in_[1], FARFENCE_ADDRESSED(width_, take_address, in_[1]), out_.slot_of(in_[0]));
+      out_.add_at(in_[1], FARFENCE_SIZED(width_, take_address), out_.slot_of(in_[0]));
       return true;
     case ZYDIS_MNEMONIC_BSWAP:
       return width_ != 16 && unary<reverse_bytes>();

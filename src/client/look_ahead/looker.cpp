@@ -1,70 +1,133 @@
 #include "client/look_ahead/looker.h"
 
+#include <new>
+
+#include "client/look_ahead/own_memory.h"
 #include "client/preload/nudges.h"
 
 namespace farfence::client::look {
 namespace {
 
 // The journal has the measurements behind these: look-ahead.md.
-constexpr uint64_t kFaultTicks = 20 * kTicksPerMicrosecond;  // Into the handler, and out again.
-constexpr uint64_t kLongestTicks = 300 * kTicksPerMicrosecond;
-constexpr uint32_t kFindsWorthKeeping = 2;
-constexpr int kJumpsBetweenChecks = 24;
+constexpr uint64_t kFaultTicks = 22 * kTicksPerMicrosecond;  // Into the handler, and out again.
+constexpr uint64_t kLongestWaitTicks = 150 * kTicksPerMicrosecond;
+constexpr uint64_t kLongestTicks = 1000 * kTicksPerMicrosecond;
+constexpr int kJumpsBetweenChecks = 32;
 constexpr uint32_t kLooksBetweenClearings = 1 << 17;
-constexpr uint32_t kVisitsBetweenTrials = 32;
+// Translating pays only later. So it counts against no place, as long as there is no more of it than this.
+constexpr uint64_t kFreePieces = 10'000;
+constexpr uint64_t kLooksForFreePiece = 32;
 
 uintptr_t thread_base() { return reinterpret_cast<uintptr_t>(__builtin_thread_pointer()); }
 
 }  // namespace
 
+Looker* Looker::make(LookedAt& listed) {
+  const auto map = [](size_t bytes, int protection) {
+    const long address = map_local(bytes, {MADV_DONTFORK, MADV_DONTDUMP, MADV_NOHUGEPAGE}, protection);
+    return address >= 0 ? reinterpret_cast<std::byte*>(address) : nullptr;
+  };
+  std::byte* const room = map(Code::kRoomBytes, kReadWrite | PROT_EXEC);
+  std::byte* const own = room != nullptr ? map(sizeof(Looker), kReadWrite) : nullptr;
+  if (own == nullptr) {
+    if (room != nullptr) sys(SYS_munmap, room, Code::kRoomBytes);
+    return nullptr;
+  }
+  take_memory({own, sizeof(Looker) - sizeof(Code)});
+  return new (own) Looker(listed, std::span<std::byte, Code::kRoomBytes>(room, Code::kRoomBytes));
+}
+
+// So looks lose at most a hundredth of the time that a place's misses take.
+bool Looker::Account::allows(uint64_t ticks_for_miss) {
+  if (saved_ >= 0) return true;
+  saved_ += static_cast<int32_t>(ticks_for_miss / 100);
+  return false;
+}
+
+// No one look counts for much, since its thread may have been preempted.
+void Looker::Account::add(int64_t ticks, uint64_t ticks_for_miss) {
+  const auto miss = static_cast<int64_t>(ticks_for_miss);
+  saved_ = static_cast<int32_t>(std::min(saved_ + std::max(ticks, -3 * miss), 50 * miss));
+}
+
+// A pass goes on without the pages that it finds, so it cannot see what they lead to. The next one can.
 void Looker::look(const Attachment& attachment, const ucontext_t& interrupted) {
   const greg_t* const registers = interrupted.uc_mcontext.gregs;
   channel::Looks& counts = attachment.host.evictor.channel().looks;
   Place& place = places_[static_cast<uint64_t>(registers[REG_RIP]) % places_.size()];
-  if (place.gain < 0 && ++place.visits % kVisitsBetweenTrials != 0) {
+  if (!place.looks.allows(ticks_for_miss())) {
     ++counts.skipped;
     return;
   }
-  if (code_.is_full() || ++looks_ % kLooksBetweenClearings == 0) code_.clear();
-  const uint64_t began = __rdtsc();
+  if (++looks_ % kLooksBetweenClearings == 0 || code_.is_full()) code_.clear();
+  const uint64_t pieces_before = code_.pieces_made();
   pages_.begin_look(attachment, registers[REG_RSP]);
-  const uint64_t came_at = run(interrupted, began);
+  const bool has_come = run_until_own_page_comes(interrupted);
+  const uint64_t came_at = __rdtsc();
+  deadline_ = came_at + kLongestTicks;
+  const Pass first = has_come ? run_pass(interrupted, {}) : Pass{};
+  const size_t first_hints = pages_.hinted();
+  const bool goes_further = first.last_find != 0 && place.further_passes.allows(ticks_for_miss());
+  for (Pass last = first; goes_further && last.last_find != 0 && !pages_.has_hinted_enough();)
+    last = run_pass(interrupted, last);
   pages_.let_go();
   await_pages();
 
+  const uint64_t pieces = code_.pieces_made();
+  if (pieces == pieces_before || pieces > kFreePieces + (looks_ / kLooksForFreePiece)) {
+    place.looks.add(gain(0, came_at), ticks_for_miss());
+    if (goes_further) {
+      const uint64_t would_end = std::max(first.ended, first.last_find + (ticks_for_miss() * 3 / 4));
+      place.further_passes.add(gain(first_hints, would_end), ticks_for_miss());
+    }
+  }
   const ProgramsPages::Arrivals arrivals = pages_.arrivals();
-  judge(place, began, came_at, arrivals);
   ++counts.made;
-  counts.pages_found += arrivals.further;
+  counts.pages_found += arrivals.fetched;
   counts.pages_guessed += arrivals.guessed;
 }
 
-// Unless it is doing well, it starts afresh once its own page has come, since that makes more known. From
-// then on it goes on while it waits for a page anyway, or finds them sooner than the thread would by missing.
-uint64_t Looker::run(const ucontext_t& interrupted, uint64_t began) {
-  uint64_t came_at = 0;
-  uint64_t found_at = 0;
+bool Looker::run_until_own_page_comes(const ucontext_t& interrupted) {
+  const uint64_t began = __rdtsc();
   machine_.start_at(interrupted, thread_base());
-  const uint32_t finds_before = machine_.finds;
-  for (;;) {
-    const uint32_t finds = machine_.finds;
-    const bool goes_on = machine_.run(kJumpsBetweenChecks) && !pages_.has_hinted_enough();
-    const uint64_t now = __rdtsc();
-    if (machine_.finds != finds) found_at = now;
-    if (now - began > kLongestTicks) return came_at != 0 ? came_at : now;
-    if (came_at != 0) {
-      if (!goes_on || (now - found_at > ticks_for_miss() * 2 / 3 && pages_.arrivals().awaited == 0))
-        return came_at;
-    } else if (nudged_page_has_come()) {
-      came_at = found_at = now;
-      if (goes_on && machine_.finds - finds_before > kFindsWorthKeeping) continue;
-      pages_.let_go();
-      machine_.start_at(interrupted, thread_base());
-    } else if (!goes_on) {
-      machine_.next = nullptr;
-      pages_.let_go();
-    }
+  uint64_t waited = 0;
+  while (waited < kLongestWaitTicks && !nudged_page_has_come()) {
+    if (!run_a_little()) _mm_pause();
+    waited = __rdtsc() - began;
   }
+  usual_wait_ = ((15 * usual_wait_) + std::min(waited, 2 * usual_wait_)) / 16;
+  return waited < kLongestWaitTicks;
+}
+
+// It goes on while it finds pages sooner than the thread would by missing, or has some to wait for anyway.
+Looker::Pass Looker::run_pass(const ucontext_t& interrupted, const Pass& last) {
+  Pass pass{.began = __rdtsc()};
+  const uint64_t last_length = last.ended - last.began;
+  const uint64_t revisited_by = pass.began + last_length + ticks_for_miss();
+  const uint64_t patience = last.is_whole ? ticks_for_miss() * 10 / 100 : ticks_for_miss() * 66 / 100;
+  const size_t hints_before = pages_.hinted();
+  if (machine_.memory.is_full()) pages_.let_go();
+  pages_.begin_pass(revisited_by);
+  machine_.start_at(interrupted, thread_base());
+  for (uint64_t progressed_at = pass.began;;) {
+    const size_t hinted = pages_.hinted();
+    const size_t left = pages_.left_to_revisit();
+    const uint64_t pieces = code_.pieces_made();
+    const bool has_ended = !run_a_little();
+    pass.is_whole = machine_.is_at_usual_end;
+    const uint64_t now = pass.ended = __rdtsc();
+    if (pages_.hinted() != hinted) pass.last_find = progressed_at = now;
+    if (pages_.left_to_revisit() != left || (left != 0 && now < revisited_by)) progressed_at = now;
+    if (code_.pieces_made() != pieces && now - pass.began < kLongestWaitTicks && pieces < kFreePieces)
+      progressed_at = now;
+    if (now > deadline_) pass.last_find = 0;
+    if (has_ended || now > deadline_) return pass;
+    if (now - progressed_at > patience && pages_.arrivals(hints_before).awaited == 0) return pass;
+  }
+}
+
+bool Looker::run_a_little() {
+  return !pages_.has_hinted_enough() && code_.run(machine_, kJumpsBetweenChecks);
 }
 
 // For as long as they keep coming. The daemon may have dropped a guess.
@@ -80,14 +143,11 @@ void Looker::await_pages() const {
   }
 }
 
-// Each page saves a miss, and all the time since its own came is lost. No one look counts for much, since its
-// thread may have been preempted. A page that has not come shows that frames or the link are short.
-void Looker::judge(Place& place, uint64_t began, uint64_t came_at, const ProgramsPages::Arrivals& arrivals) {
-  usual_wait_ = ((15 * usual_wait_) + std::min({came_at - began, 2 * usual_wait_, kLongestTicks / 2})) / 16;
-  const uint64_t saved = (arrivals.further * ticks_for_miss()) + (arrivals.made_writable * kFaultTicks);
-  const uint64_t lost = std::min<uint64_t>(__rdtsc() - came_at, saved + (2 * ticks_for_miss())) +
-                        (arrivals.awaited * ticks_for_miss());
-  place.gain += static_cast<int32_t>((static_cast<int64_t>(saved - lost) - place.gain) / 32);
+// Each page saves a miss. One that has not come shows that frames or the link are short.
+int64_t Looker::gain(size_t first_hint, uint64_t since) const {
+  const ProgramsPages::Arrivals arrivals = pages_.arrivals(first_hint);
+  const uint64_t saved = (arrivals.fetched * ticks_for_miss()) + (arrivals.made_writable * kFaultTicks);
+  return static_cast<int64_t>(saved - (std::max<uint64_t>(__rdtsc(), since) - since));
 }
 
 uint64_t Looker::ticks_for_miss() const { return kFaultTicks + usual_wait_; }

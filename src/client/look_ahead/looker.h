@@ -6,34 +6,59 @@
 
 namespace farfence::client::look {
 
-// It is made in zeroed memory, of which it touches only what it uses.
 class Looker {
  public:
-  explicit Looker(LookedAt& listed) : pages_(listed, copies_, machine_), machine_(pages_, code_) {}
+  // Null if there is no memory for one, or none may be both writable and executable. It lasts for ever, but a
+  // child of fork does not inherit it.
+  static Looker* make(LookedAt& listed);
 
   // For a nudged thread. It returns once the pages that it has found have come, or are slow to.
   void look(const Attachment& attachment, const ucontext_t& interrupted);
 
  private:
-  // An instruction that faults.
-  struct Place {
-    int32_t gain;  // In ticks, of its recent looks.
-    uint32_t visits;
+  Looker(LookedAt& listed, std::span<std::byte, Code::kRoomBytes> room)
+      : pages_(listed, copies_, machine_), machine_(pages_), code_(room) {}
+
+  // The ticks that some kind of looking has saved. It is done only while that is no loss.
+  class Account {
+   public:
+    // Each time that it is left out earns a little, so it is tried again in the end.
+    bool allows(uint64_t ticks_for_miss);
+    void add(int64_t ticks, uint64_t ticks_for_miss);
+
+   private:
+    int32_t saved_;
   };
 
-  // Returns when the thread's own page came, or else when it gave up.
-  uint64_t run(const ucontext_t& interrupted, uint64_t began);
+  // An instruction that faults.
+  struct Place {
+    Account looks;
+    Account further_passes;
+  };
+
+  struct Pass {
+    uint64_t began;
+    uint64_t ended;
+    uint64_t last_find;  // Zero if there was none.
+    bool is_whole;       // It went as far as any can.
+  };
+
+  // Returns whether that page has come.
+  bool run_until_own_page_comes(const ucontext_t& interrupted);
+  Pass run_pass(const ucontext_t& interrupted, const Pass& last);
+  bool run_a_little();
   void await_pages() const;
-  void judge(Place& place, uint64_t began, uint64_t came_at, const ProgramsPages::Arrivals& arrivals);
+  [[nodiscard]] int64_t gain(size_t first_hint, uint64_t since) const;
   [[nodiscard]] uint64_t ticks_for_miss() const;
 
   ProgramsPages pages_;
   Machine machine_;
-  uint32_t looks_ = 0;
+  uint64_t looks_ = 0;
+  uint64_t deadline_ = 0;
   uint64_t usual_wait_ = 20 * kTicksPerMicrosecond;  // From the start of a look until its own page comes.
   std::array<Place, 1021> places_;
   LocalCopies copies_;
-  Code code_;
+  Code code_;  // Last, since it takes its own memory.
 };
 
 }  // namespace farfence::client::look

@@ -1,9 +1,5 @@
 #include "client/look_ahead/machine.h"
 
-#include <utility>
-
-#include "client/look_ahead/code.h"
-
 namespace farfence::client::look {
 
 void Machine::start_at(const ucontext_t& context, uintptr_t thread_base) {
@@ -22,17 +18,12 @@ void Machine::start_at(const ucontext_t& context, uintptr_t thread_base) {
   }
   while (slot < kFirstVector + (2 * kVectorRegisters)) slots.set(slot++, Value::none());
   constexpr int kOverflowBit = 11;
-  flags = {static_cast<uint16_t>((saved(REG_EFL) << 8) | ((saved(REG_EFL) >> kOverflowBit) & 1))};
-  has_guessed = false;
+  slots.flags = {static_cast<uint16_t>((saved(REG_EFL) << 8) | ((saved(REG_EFL) >> kOverflowBit) & 1))};
+  has_guessed = is_at_usual_end = false;
+  imagined_end = Memory::kImagined;
   ++finds;
-  memory.forget();
-  next = code.at(code.find(saved(REG_RIP), *this));
-}
-
-bool Machine::run(int jumps) {
-  jumps_left = jumps;
-  for (Op* op = std::exchange(next, nullptr); op != nullptr;) op = op->run(*this, *op);
-  return next != nullptr && !memory.is_full();
+  memory.forget_stores();
+  next = saved(REG_RIP);
 }
 
 }  // namespace farfence::client::look

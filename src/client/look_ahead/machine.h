@@ -1,5 +1,5 @@
-// An interpreter of x86-64 that changes nothing but itself. Code translates each instruction, once, into a
-// few simple operations, and the machine runs those.
+// An x86-64 machine that changes nothing but itself. Code translates each of the program's instructions,
+// once, into a few simple operations on this machine, and those into native code.
 #pragma once
 
 #include <ucontext.h>
@@ -8,48 +8,50 @@
 
 namespace farfence::client::look {
 
-class Code;
 struct Machine;
 
 struct Op {
-  using Run = Op* (*)(Machine&, Op&);  // Returns the next one, or null to stop.
+  using Run = void (*)(Machine&, const Op&);
 
-  Run run;
-  uint64_t constant = 0;  // Part of an address, or the target of a jump.
+  // All but the first have no `run`.
+  enum class Kind : uint8_t {
+    plain,
+    branch,         // To `constant`, if the condition in `scale` holds.
+    jump,           // To `constant`.
+    jump_to_value,  // To `b`.
+    stop,
+  };
+
+  Run run = nullptr;
+  uint64_t constant = 0;  // Part of an address.
   int32_t immediate = 0;  // It is added to `b`.
-  uint32_t link = 0;      // Where Code has the target, once that is known.
+  Kind kind = Kind::plain;
   Slot to = kUnused;
   Slot a = kZeros;  // An address is a + (index << scale) + constant.
   Slot b = kZeros;
   Slot index = kZeros;
   uint8_t scale = 0;
-  // What a branch has done when its condition was known, and its guesses since a page was last found.
-  uint8_t taken = 0;
-  uint8_t passed = 0;
-  uint8_t guesses = 0;
 };
 
-// In two arrays, which a Slot indexes without a shift. No Slot can lie outside.
-class Slots {
- public:
-  Value operator[](Slot slot) const { return {bits_[slot], unknown_[slot]}; }
+// What native code changes. No Slot can lie outside.
+struct Registers {
+  Value operator[](Slot slot) const { return {bits[slot], unknown[slot]}; }
   void set(Slot slot, Value value) {
-    bits_[slot] = value.bits;
-    unknown_[slot] = value.unknown;
+    bits[slot] = value.bits;
+    unknown[slot] = value.unknown;
   }
 
- private:
-  std::array<uint64_t, 256> bits_;
-  std::array<uint64_t, 256> unknown_;
+  Flags flags;
+  int32_t jumps_left;
+  std::array<uint64_t, 256> bits;
+  std::array<uint64_t, 256> unknown;
 };
 
 struct Machine {
-  Machine(Pages& pages, Code& programs_code) : memory(pages), code(programs_code) {}
+  explicit Machine(Pages& pages) : memory(pages) {}
 
   // Forgets its stores, and stands where the thread does.
   void start_at(const ucontext_t& context, uintptr_t thread_base);
-  // For about so many jumps. Returns false once it can go no further, as at a system call.
-  bool run(int jumps);
 
   template <typename T>
   [[nodiscard]] Partly<T> get(Slot slot) const {
@@ -68,9 +70,7 @@ struct Machine {
     return Value{slots[op.b].bits + op.immediate, slots[op.b].unknown}.as<T>();
   }
 
-  template <bool kHasIndex = true>
   [[nodiscard]] Value address(const Op& op) const {
-    if (!kHasIndex) return {slots[op.a].bits + op.constant, slots[op.a].unknown};
     return {slots[op.a].bits + (slots[op.index].bits << op.scale) + op.constant,
             slots[op.a].unknown | slots[op.index].unknown};
   }
@@ -86,14 +86,13 @@ struct Machine {
     if (to.unknown == 0) memory.store(to.bits, value);
   }
 
-  Slots slots;
-  Flags flags;
-  int jumps_left = 0;
+  alignas(64) Registers slots;
+  uintptr_t next = 0;  // The address of its next instruction, or zero if it can go no further.
   bool has_guessed = false;
-  uint32_t finds = 0;  // Its user raises this for each absent page.
-  Op* next = nullptr;
+  bool is_at_usual_end = false;  // It has stopped where it has also come without a guess.
+  uint32_t finds = 0;            // Its user raises this for each absent page.
+  uintptr_t imagined_end = 0;    // Of what it has allocated.
   Memory memory;
-  Code& code;
 };
 
 }  // namespace farfence::client::look

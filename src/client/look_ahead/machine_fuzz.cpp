@@ -26,7 +26,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   context.uc_mcontext.gregs[REG_RIP] = reinterpret_cast<greg_t>(page);
 
   subject->code->clear();
+  subject->machine.memory.forget_pages();
   subject->machine.start_at(context, reinterpret_cast<uintptr_t>(page));
-  for (int slices = 0; slices < 100 && subject->machine.run(8); ++slices) continue;
+  for (int slices = 0; slices < 100 && subject->code->run(subject->machine, 8); ++slices) continue;
   return 0;
 }

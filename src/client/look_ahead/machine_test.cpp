@@ -41,9 +41,10 @@ class CompiledCode : public testing::Test {
     registers[REG_RSI] = reinterpret_cast<greg_t>(second);
     registers[REG_RSP] = reinterpret_cast<greg_t>(&nodes_.back() + 1) - 8;
     Machine& machine = subject_->machine;
+    machine.memory.forget_pages();
     machine.start_at(context, 0);
     slices_ = 0;
-    while (machine.run(10) && ++slices_ < kMostSlices) continue;
+    while (subject_->code->run(machine, 10) && ++slices_ < kMostSlices) continue;
     return machine.slots[kRax];
   }
 

@@ -9,7 +9,6 @@
 #include <map>
 #include <random>
 
-#include "client/look_ahead/jumps.h"
 #include "client/look_ahead/test_machine.h"
 #include "client/look_ahead/translation.h"
 
@@ -193,23 +192,19 @@ class Trial {
     std::memcpy(vectors._xmm, before_.vectors.data(), sizeof vectors._xmm);
     ucontext_t context{.uc_mcontext = {.fpregs = &vectors}};
     std::ranges::copy(before_.registers, context.uc_mcontext.gregs);
-    context.uc_mcontext.gregs[REG_RIP] = 0;
+    machine.memory.forget_pages();
     machine.start_at(context, thread_base_);
     is_hiding_ = one_in(2);
     if (is_hiding_) hide_some();
 
     const size_t count = translate(reinterpret_cast<uintptr_t>(code_), machine.memory, ops_);
-    next_address_ = Value::none();
-    for (Op& op : std::span(ops_).first(count)) {
-      if (op.run == stop) return false;
-      const bool is_branch = decoded_.meta.category == ZYDIS_CATEGORY_COND_BR;
-      if (op.run == jump_to_value) return next_address_ = machine.slots[op.b], true;
-      if (op.run == go_on || op.run(machine, op) != &op + 1) {
-        if (!is_branch || !machine.has_guessed) next_address_ = {op.constant};
-        return true;
-      }
-    }
-    return false;
+    if (count == 0 || ops_[count - 1].kind == Op::Kind::stop) return false;
+    subject_.code->clear();
+    const uint64_t pieces = subject_.code->pieces_made();
+    subject_.code->run(machine, 1);
+    EXPECT_TRUE(subject_.code->pieces_made() > pieces && !subject_.code->is_full()) << describe();
+    next_address_ = machine.has_guessed ? Value::none() : Value{machine.next};
+    return true;
   }
 
   // What is hidden is also falsified. A store to an unknown address is lost by design.
@@ -224,8 +219,8 @@ class Trial {
     }
     for (Slot slot = kFirstVector; slot < kFirstVector + 32; ++slot)
       machine.slots.set(slot, hidden(machine.slots[slot]));
-    machine.flags.unknown = one_in(2) ? 0 : random_();
-    machine.flags.bits ^= machine.flags.unknown & random_();
+    machine.slots.flags.unknown = one_in(2) ? 0 : random_();
+    machine.slots.flags.bits ^= machine.slots.flags.unknown & random_();
     for (size_t at = 0; at < kDataBytes && has_memory_operand_; at += 8) {
       const auto address = reinterpret_cast<uintptr_t>(data_ + at);
       machine.memory.store(address, hidden(machine.memory.load<uint64_t>(address)));
@@ -265,7 +260,7 @@ class Trial {
 
     const auto real = static_cast<uint64_t>(after.registers[REG_EFL]);
     constexpr uint16_t kModelled = kOverflow | kCarry | kParity | kZero | kSign;
-    expect({machine.flags.bits, machine.flags.unknown | ~uint64_t{kModelled}},
+    expect({machine.slots.flags.bits, machine.slots.flags.unknown | ~uint64_t{kModelled}},
            (real << 8) | ((real >> 11) & 1), "flags");
   }
 

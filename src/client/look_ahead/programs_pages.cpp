@@ -36,15 +36,32 @@ bool is_dropped(const channel::Drops& drops, Page page) {
 void ProgramsPages::begin_look(const Attachment& attachment, uintptr_t stack) {
   arena_ = &attachment.arena;
   channel_ = &attachment.host.evictor.channel();
-  hint_count_ = 0;
+  own_page_ = kNotMetYet;
+  hint_count_ = hints_before_pass_ = left_to_revisit_ = 0;
   copies_.begin_look(stack);
 }
 
-void ProgramsPages::let_go() { listed_.count.store(0, std::memory_order_release); }
+void ProgramsPages::begin_pass(uint64_t deadline) {
+  own_page_ = kArenaPages;
+  deadline_ = deadline;
+  left_to_revisit_ = 0;
+  for (size_t i = 0; i < hint_count_; ++i) {
+    hints_[i].is_to_revisit = i >= hints_before_pass_ && hints_[i].was_absent;
+    left_to_revisit_ += hints_[i].is_to_revisit ? 1 : 0;
+  }
+  hints_before_pass_ = hint_count_;
+}
+
+void ProgramsPages::let_go() {
+  machine_.next = 0;
+  machine_.memory.forget_pages();
+  listed_.count.store(0, std::memory_order_release);
+}
 
 const std::byte* ProgramsPages::find(uintptr_t address) {
   const uint64_t page = arena_->page_of(address);
   if (page >= kArenaPages || channel_->foreign.test(page)) return copies_.find(address);
+  if (left_to_revisit_ != 0) revisit(page);
   if (!channel_->resident.test(page)) {
     if (!channel_->used.test(page)) return arena_->is_far_and_writable(page) ? kPageOfZeros.data() : nullptr;
     hint(page, /*for_write=*/false);
@@ -56,6 +73,14 @@ const std::byte* ProgramsPages::find(uintptr_t address) {
   const std::byte* const contents = find_resident(page);
   if (contents == nullptr) listed_.count.store(place, std::memory_order_release);
   return contents;
+}
+
+void ProgramsPages::revisit(Page page) {
+  const auto earlier = std::span(hints_).first(hints_before_pass_);
+  const auto hint = std::ranges::find(earlier, page, &Hint::page);
+  if (hint == earlier.end() || !std::exchange(hint->is_to_revisit, false)) return;
+  --left_to_revisit_;
+  while (!channel_->resident.test(page) && __rdtsc() < deadline_) _mm_pause();
 }
 
 // Pages that were filled ahead of a heap are marked as writable, but may still be closed.
@@ -81,6 +106,8 @@ void ProgramsPages::note_write(uintptr_t address) {
 }
 
 void ProgramsPages::hint(Page page, bool for_write) {
+  if (own_page_ == kNotMetYet) own_page_ = page;
+  if (page == own_page_) return;
   const auto earlier = std::span(hints_).first(hint_count_);
   if (const auto same = std::ranges::find(earlier, page, &Hint::page); same != earlier.end()) {
     if (!for_write || std::exchange(same->for_write, true)) return;
@@ -95,13 +122,13 @@ void ProgramsPages::hint(Page page, bool for_write) {
   ring.slots[ring.claimed++ % channel::kHintSlots].store(word, std::memory_order_release);
 }
 
-ProgramsPages::Arrivals ProgramsPages::arrivals() const {
+ProgramsPages::Arrivals ProgramsPages::arrivals(size_t first) const {
   Arrivals count;
-  for (const Hint& hint : std::span(hints_).first(hint_count_)) {
+  for (const Hint& hint : std::span(hints_).first(hint_count_).subspan(first)) {
     if (!(hint.was_absent ? channel_->resident : channel_->unprotected).test(hint.page)) {
       ++count.awaited;
-    } else if (&hint != hints_.data()) {
-      ++(hint.was_absent ? count.further : count.made_writable);
+    } else {
+      ++(hint.was_absent ? count.fetched : count.made_writable);
       count.guessed += hint.was_absent && hint.is_guessed ? 1 : 0;
     }
   }

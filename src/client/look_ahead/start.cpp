@@ -1,6 +1,4 @@
 // Only the preload library of `farfence run --look-ahead` has this folder.
-#include <new>
-
 #include "client/look_ahead/looker.h"
 #include "client/look_ahead/translation.h"
 #include "client/os/fatal_calls.h"
@@ -30,10 +28,11 @@ LookedAt* take_place(LookTable& table) {
   return nullptr;
 }
 
+// After one failure, the process makes do with those that it has.
 Looker* looker_of(LookedAt& place) {
-  if (place.buffers == nullptr) {
-    const long address = map_local(sizeof(Looker), {MADV_DONTFORK, MADV_DONTDUMP, MADV_NOHUGEPAGE});
-    if (address >= 0) place.buffers = new (reinterpret_cast<void*>(address)) Looker(place);
+  if (place.buffers == nullptr && may_map_code) {
+    place.buffers = Looker::make(place);
+    if (place.buffers == nullptr) may_map_code = false;
   }
   return static_cast<Looker*>(place.buffers);
 }
@@ -46,7 +45,7 @@ void look_ahead(const ucontext_t& interrupted) {
   LookedAt* const place = take_place(*farfence_process_8.looks);
   if (place == nullptr) return;
   if (Looker* const looker =
-          is_any_fatal({SYS_move_pages, SYS_process_vm_readv}) ? nullptr : looker_of(*place))
+          is_any_fatal({SYS_move_pages, SYS_process_vm_readv, SYS_madvise}) ? nullptr : looker_of(*place))
     looker->look(*attachment, interrupted);
   ++place->turns;
 }

@@ -1,17 +1,12 @@
 #include "client/look_ahead/translation.h"
 
-#include <utility>
-
 #include "client/look_ahead/instructions.h"
-#include "client/look_ahead/jumps.h"
-#include "client/look_ahead/strings.h"
+#include "client/look_ahead/libc_functions.h"
 
 namespace farfence::client::look {
 namespace {
 
-constexpr auto kBranches = []<int... kConditions>(std::integer_sequence<int, kConditions...>) {
-  return std::array<Op::Run, 16>{branch<kConditions>...};
-}(std::make_integer_sequence<int, 16>());
+Op jump_to(uintptr_t target) { return {.constant = target, .kind = Op::Kind::jump}; }
 
 bool decode(uintptr_t address, Memory& memory, Instruction& instruction) {
   std::array<uint8_t, ZYDIS_MAX_INSTRUCTION_LENGTH> bytes;
@@ -31,7 +26,7 @@ bool decode(uintptr_t address, Memory& memory, Instruction& instruction) {
 void write_return(Writer& writer, uint16_t argument_bytes = 0) {
   const Slot target = writer.temporary();
   writer.add(pop, target).constant = argument_bytes;
-  writer.add(jump_to_value, kUnused, kZeros, {target});
+  writer.add({.kind = Op::Kind::jump_to_value, .b = target});
 }
 
 bool write_jump(const Instruction& in, Writer& writer) {
@@ -41,10 +36,8 @@ bool write_jump(const Instruction& in, Writer& writer) {
   const uintptr_t target = writer.following() + in[0].imm.value.s;
   const int opcodes_row = in.decoded.opcode / 16;
   if (in.decoded.meta.category == ZYDIS_CATEGORY_COND_BR && (opcodes_row == 7 || opcodes_row == 8)) {
-    Op& op = writer.add(kBranches[in.decoded.opcode % 16]);
-    op.constant = target;
-    op.scale = target < writer.following();
-    writer.add(go_on).constant = writer.following();
+    writer.add({.constant = target, .kind = Op::Kind::branch}).scale = in.decoded.opcode % 16;
+    writer.add(jump_to(writer.following()));
     return true;
   }
   if (in.decoded.mnemonic == ZYDIS_MNEMONIC_RET) {
@@ -57,9 +50,9 @@ bool write_jump(const Instruction& in, Writer& writer) {
   if (computed == kRsp) writer.copy(computed = writer.temporary(), {kRsp});
   if (is_call) writer.add(push).constant = writer.following();
   if (is_immediate(in[0])) {
-    writer.add(go_on).constant = target;
+    writer.add(jump_to(target));
   } else {
-    writer.add(jump_to_value, kUnused, kZeros, {computed});
+    writer.add({.kind = Op::Kind::jump_to_value, .b = computed});
   }
   return true;
 }
@@ -135,7 +128,7 @@ bool write_instruction(const Instruction& instruction, Writer& writer) {
   write_unknown_results(instruction, writer);
   if (!writer.has_failed()) return true;
   writer = empty;
-  writer.add(stop);
+  writer.add({.kind = Op::Kind::stop});
   return false;
 }
 
@@ -153,7 +146,7 @@ size_t translate(uintptr_t address, Memory& memory, std::span<Op, kPieceOps> ops
       break;
     }
     Writer writer(address + instruction.decoded.length);
-    const Op::Run whole_function = string_function_at(address);
+    const Op::Run whole_function = libc_function_at(address);
     if (whole_function != nullptr) {
       writer.add(whole_function);
       write_return(writer);
@@ -163,7 +156,7 @@ size_t translate(uintptr_t address, Memory& memory, std::span<Op, kPieceOps> ops
     if (!goes_on) return count;
     address = writer.following();
   }
-  ops[count] = {.run = go_on, .constant = address};
+  ops[count] = jump_to(address);
   return count + 1;
 }
 

@@ -20,8 +20,14 @@ struct Partly {
 
 using Value = Partly<uint64_t>;
 
-// As `lahf` and `seto` leave them in ax.
-using Flags = Partly<uint16_t>;
+// As `lahf` and `seto` leave them in ax. The two lie apart, or a load of one would wait for a store to the
+// other.
+struct Flags {
+  static constexpr Flags none() { return {0, UINT16_MAX}; }
+
+  alignas(8) uint16_t bits = 0;
+  alignas(8) uint16_t unknown = 0;
+};
 inline constexpr uint16_t kOverflow = 1, kCarry = 1 << 8, kParity = 1 << 10, kZero = 1 << 14, kSign = 1 << 15;
 
 // A place for 64 bits. The general registers come first, in the processor's order.

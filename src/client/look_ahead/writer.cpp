@@ -21,9 +21,14 @@ Operand upper_half_of(Operand memory) {
 }  // namespace
 
 Op& Writer::add(Op::Run run, Slot to, Slot a, Source b) {
-  if (run == nullptr || count_ == kMostOps) give_up();
+  if (run == nullptr) give_up();
+  return add({.run = run, .immediate = b.immediate, .to = to, .a = a, .b = b.slot});
+}
+
+Op& Writer::add(const Op& op) {
+  if (count_ == kMostOps) give_up();
   count_ = std::min(count_ + 1, kMostOps);
-  return ops_[count_ - 1] = {.run = run, .immediate = b.immediate, .to = to, .a = a, .b = b.slot};
+  return ops_[count_ - 1] = op;
 }
 
 void Writer::add_at(const Operand& memory, Op::Run run, Slot to, Source b) {
@@ -40,7 +45,7 @@ void Writer::add_at(const Operand& memory, Op::Run run, Slot to, Source b) {
   };
   if (!has_segment(memory)) return place(add(run, to, kZeros, b));
   const Slot offset = temporary();
-  place(add(take_address<uint64_t, true>, offset));
+  place(add(take_address<uint64_t>, offset));
   add(run, to, offset, b).index = memory.mem.segment == ZYDIS_REGISTER_FS ? kThreadBase : kUnknown;
 }
 
@@ -51,7 +56,7 @@ Slot Writer::temporary() {
 
 Slot Writer::constant(uint64_t value) {
   const Slot slot = temporary();
-  add(take_address<uint64_t, false>, slot).constant = value;
+  add(take_address<uint64_t>, slot).constant = value;
   return slot;
 }
 
@@ -74,7 +79,7 @@ Slot Writer::read(const Operand& operand) {
   if (!is_memory(operand) && !is_high_byte(operand)) return slot_of(operand);
   const Slot slot = temporary();
   if (is_memory(operand)) {
-    add_at(operand, FARFENCE_ADDRESSED(operand.size, load, operand), slot);
+    add_at(operand, FARFENCE_SIZED(operand.size, load), slot);
   } else {
     add(computing<keeping<shift<Shift::right>>>(64), slot, slot_of(operand), {.immediate = 8});
   }
@@ -88,8 +93,7 @@ Source Writer::source(const Operand& operand) {
 }
 
 void Writer::write(const Operand& operand, Source from) {
-  if (is_memory(operand))
-    return add_at(operand, FARFENCE_ADDRESSED(operand.size, store, operand), kUnused, from);
+  if (is_memory(operand)) return add_at(operand, FARFENCE_SIZED(operand.size, store), kUnused, from);
   if (!is_high_byte(operand)) return copy(slot_of(operand), from, operand.size);
   const Slot byte = temporary();
   copy(byte, from);
@@ -107,16 +111,16 @@ Slot Writer::read_vector(const Operand& operand) {
   if (!is_memory(operand)) return slot_of(operand);
   if (operand.size != 128) return read(operand);
   const Slot lower = temporary();
-  add_at(operand, FARFENCE_ADDRESSED(64, load, operand), lower);
-  add_at(upper_half_of(operand), FARFENCE_ADDRESSED(64, load, operand), lower + 1);
+  add_at(operand, FARFENCE_SIZED(64, load), lower);
+  add_at(upper_half_of(operand), FARFENCE_SIZED(64, load), lower + 1);
   return lower;
 }
 
 void Writer::write_vector(const Operand& operand, Slot lower, Slot upper) {
   if (is_memory(operand)) {
     if (operand.size != 128) give_up();
-    add_at(operand, FARFENCE_ADDRESSED(64, store, operand), kUnused, {lower});
-    return add_at(upper_half_of(operand), FARFENCE_ADDRESSED(64, store, operand), kUnused, {upper});
+    add_at(operand, FARFENCE_SIZED(64, store), kUnused, {lower});
+    return add_at(upper_half_of(operand), FARFENCE_SIZED(64, store), kUnused, {upper});
   }
   const Slot to = slot_of(operand);
   if (upper == to && lower != to) copy(upper = temporary(), {to});

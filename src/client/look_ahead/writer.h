@@ -24,16 +24,9 @@ inline bool is_immediate(const Operand& operand) { return operand.type == ZYDIS_
    : (width) == 64 ? operation<uint64_t __VA_OPT__(, ) __VA_ARGS__> \
                    : nullptr)
 
-// The same for one that reaches an operand in memory.
-#define FARFENCE_ADDRESSED(width, operation, memory) \
-  (has_index(memory) ? FARFENCE_SIZED(width, operation, true) : FARFENCE_SIZED(width, operation, false))
-
 inline bool has_segment(const Operand& memory) {
   return memory.mem.type == ZYDIS_MEMOP_TYPE_MEM &&
          (memory.mem.segment == ZYDIS_REGISTER_FS || memory.mem.segment == ZYDIS_REGISTER_GS);
-}
-inline bool has_index(const Operand& memory) {
-  return memory.mem.index != ZYDIS_REGISTER_NONE || has_segment(memory);
 }
 
 template <auto kFunction>
@@ -59,6 +52,7 @@ class Writer {
   [[nodiscard]] std::span<const Op> ops() const { return std::span(ops_).first(count_); }
   [[nodiscard]] uintptr_t following() const { return following_; }  // The next instruction's address.
 
+  Op& add(const Op& op);
   Op& add(Op::Run run, Slot to = kUnused, Slot a = kZeros, Source b = {});
   void add_at(const Operand& memory, Op::Run run, Slot to = kUnused, Source b = {});
   Slot temporary();  // The slot after it is free too.

@@ -59,6 +59,7 @@ bool always_forbids(const sock_fprog* filter, int number) {
 }
 
 void note_fatal_calls(const sock_fprog* filter) {
+  if (!always_allows(filter, SYS_mmap)) may_map_code = false;
   for (const int number : kDispensableCalls) {
     if (raises_sigsys(action_for(filter, number).value_or(SECCOMP_RET_ALLOW))) fatal_calls[number] = true;
   }
