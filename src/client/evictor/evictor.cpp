@@ -85,6 +85,7 @@ void Evictor::run_errand() {
   const TimedWait wait(*channel_);
   phase_ = on_errand;
   ring();
+  errands_spinner_.spin_while(phase_, on_errand);
   while (phase_ == on_errand) sleep_while(phase_, on_errand);
 }
 

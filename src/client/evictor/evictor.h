@@ -13,6 +13,7 @@
 #include "client/evictor/daemon_socket.h"
 #include "client/evictor/identity.h"
 #include "client/evictor/page_remover.h"
+#include "client/os/hopeful_spinner.h"
 #include "client/os/kernel.h"
 
 namespace farfence::client {
@@ -121,6 +122,7 @@ class Evictor {
   channel::Ready ready_;
   MaybeFailure failure_;
   Errand errand_;
+  HopefulSpinner errands_spinner_;
   IdentityFollower follower_;
   Userfaults userfaults_;
   PageRemover remover_;

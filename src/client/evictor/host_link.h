@@ -7,8 +7,7 @@
 
 namespace farfence::client {
 
-// The program's threads' way to the daemon. They use it only while they hold `mutex`. They do not spin, which
-// needs sched_yield, since a program's own filter may kill for that.
+// The program's threads' way to the daemon. They use it only while they hold `mutex`.
 struct HostLink {
   // Waits for the answer, if need be until a daemon is back. Its value is left in the mailbox.
   farfence_error call(channel::Call call, PageRange pages = {}) {
@@ -18,6 +17,7 @@ struct HostLink {
     mailbox.pages = pages;
     const uint32_t previous = mailbox.asked.fetch_add(1);
     evictor.ring();
+    spinner.spin_while(mailbox.answered, previous);
     while (mailbox.answered == previous) {
       if (!sleep_while(mailbox.answered, previous, &kPatience)) mutex.admit_unhandled_signals();
     }
@@ -28,6 +28,7 @@ struct HostLink {
   Mutex mutex;
   Evictor evictor;
   RefusalNotices notices;
+  HopefulSpinner spinner;
 };
 
 }  // namespace farfence::client
