@@ -83,7 +83,8 @@ struct Context : PlainContext {
 
   ForkStage fork = ForkStage::none;
   Instant copy_waits_since = kNever;
-  bool poisoned = false;  // Some absent page may bear a poison mark.
+  uint64_t copied_unseen = 0;  // By a child: inherited pages that had lost their protection beforehand.
+  bool poisoned = false;       // Some absent page may bear a poison mark.
 };
 
 }  // namespace farfence::host

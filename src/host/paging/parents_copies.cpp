@@ -3,13 +3,12 @@
 namespace farfence::host {
 namespace {
 
-// Otherwise a parent that had only started a helper would fault once for each of its dirty pages.
-void lift_guards_around(Context& context, Page written) {
-  constexpr uint32_t kBlock = 128;
+constexpr uint32_t kMostLifted = 128;
+
+void lift_guards(Context& context, PageRange pages) {
   InheritedPages& inherited = context.table.inherited;
   std::vector<ResidentRun> runs;
-  const PageRange block{written - written % kBlock, kBlock};
-  for (Page page = block.first; page < block.end(); ++page) {
+  for (Page page = pages.first; page < pages.end(); ++page) {
     const PageState state = context.table.state(page);
     if (inherited.is_guarded(page) && is_mapped_dirty(state) && state != PageState::shared_dirty)
       append_resident(runs, page, /*dirty=*/true);
@@ -18,6 +17,18 @@ void lift_guards_around(Context& context, Page written) {
     if (!context.space.unprotect(run.pages)) continue;
     for (Page page = run.pages.first; page < run.pages.end(); ++page) inherited.on_write(page);
   }
+}
+
+// A child that writes in order gets half as many pages as it has written. Its cgroup's account goes on
+// keeping room for their copies until it has come past them.
+void lift_guards_after(Context& context, Page written) {
+  const auto is_own = [&](Page page) {
+    return context.table.state(page) == PageState::dirty && !context.table.inherited.is_guarded(page);
+  };
+  uint32_t behind = 0;
+  while (behind < std::min(3 * kMostLifted, written) && is_own(written - behind - 1)) ++behind;
+  context.copied_unseen += behind / 3;
+  lift_guards(context, {written + 1, std::min({behind / 2, kMostLifted, kArenaPages - 1 - written})});
 }
 
 }  // namespace
@@ -50,8 +61,14 @@ bool parent_may_copy(Context& context, Page page, Instant now) {
   constexpr Duration kLongestWait = 500ms;
   if (context.fork != ForkStage::none) return true;
   if (!context.rations_copies) {
-    if (context.channel.guarded_as_parent && !context.table.inherited.is_counting())
-      lift_guards_around(context, page);
+    context.table.inherited.review(context.table, context.frames);
+    if (context.table.inherited.is_counting()) return true;
+    // Otherwise a parent that had only started a helper would fault once for each of its dirty pages.
+    if (context.channel.guarded_as_parent) {
+      lift_guards(context, {page - (page % kMostLifted), kMostLifted});
+    } else if (context.table.inherited.is_guarded(page)) {
+      lift_guards_after(context, page);
+    }
     return true;
   }
   const Copying answer = context.frames.ask_to_copy();

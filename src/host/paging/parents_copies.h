@@ -10,7 +10,8 @@ namespace farfence::host {
 // At the end of a fork, while the gate is closed.
 void ration_copies(Context& context);
 
-// For a write to a protected page, under the lock.
+// For a write to a protected page, under the lock. Where copies need no turns, in a parent or a child, it
+// spares the page's neighbours their faults.
 [[nodiscard]] bool parent_may_copy(Context& context, Page page, Instant now);
 
 }  // namespace farfence::host

@@ -20,6 +20,17 @@ for _ in range(192):
 print("grown", flush=True)
 sys.stdin.readline()
 """
+CHILD_REWRITES = """
+import os, sys
+data = bytearray(b"p") * (64 << 20)
+if os.fork() == 0:
+    data[::4096] = b"c" * 16384
+    print(os.getpid(), data.count(b"c"), flush=True)
+    sys.stdin.readline()
+    os._exit(0)
+os.wait()
+print(data.count(b"p"), flush=True)
+"""
 
 
 @pytest.fixture(scope="module")
@@ -127,3 +138,12 @@ def test_writes_that_race_with_reads_of_zeros_outlast_the_host_daemon(make_clust
         wait_until(lambda goal=goal: program.poll() is not None or faults() >= goal)
         cluster.restart("host0")
     assert "[  PASSED  ]" in program.stdout.read() and program.wait() == 0
+
+
+def test_a_child_that_has_frames_rewrites_its_inheritance_in_few_trips(make_cluster):
+    cluster = make_cluster(cache="512M", donor_size="1G")
+    program = cluster.start([sys.executable, "-c", CHILD_REWRITES])
+    child, changed = map(int, program.stdout.readline().split())
+    figures = next(partition for partition in cluster.partitions() if partition["pid"] == child)
+    assert changed == 16384 and figures["faults"] < changed / 3
+    assert program.communicate("\n")[0] == f"{64 << 20}\n"

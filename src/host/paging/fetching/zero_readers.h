@@ -35,7 +35,7 @@ class ZeroReaders {
 
   // Returns how many of the next pages are likely to be written too: a quarter of those written in order.
   uint32_t note_write_to_zeros(Page page) {
-    constexpr uint32_t kMostAhead = 32;
+    constexpr uint32_t kMostAhead = 128;
     for (Site& site : sites_) {
       if (site.tried != 0 && site.page == page) site.writer = std::exchange(site.tried, 0);
     }
