@@ -25,6 +25,7 @@ class Frees {
       store_.free({owner, item.copy});
       if (host.freed.size() == kRemembered) host.freed.pop_front();
       host.freed.push_back(item.copy);
+      if (!wire::is_rescue(item.copy)) host.highest_freed = std::max(host.highest_freed, item.copy);
     }
   }
 
@@ -41,7 +42,8 @@ class Frees {
     const std::lock_guard lock(mutex_);
     const Host& host = host_of(owner, request);
     std::erase_if(items, [&](const wire::GrantItem& item) {
-      return item.clone_of != 0 && std::ranges::find(host.freed, item.copy) != host.freed.end();
+      return item.clone_of != 0 && item.copy <= host.highest_freed &&
+             std::ranges::find(host.freed, item.copy) != host.freed.end();
     });
     store_.grant(owner, grant, items);
   }
@@ -58,6 +60,7 @@ class Frees {
     uint64_t incarnation = 0;
     uint64_t last_list = 0;
     std::deque<wire::CopyId> freed;  // The latest.
+    wire::CopyId highest_freed = 0;  // Of the host's own names, which rise.
   };
 
   // A new daemon numbers its requests afresh.

@@ -29,9 +29,12 @@ class CopyRegister {
  public:
   enum class Word : uint8_t { awaited, given, failed };
 
-  void add(wire::CopyId copy) { known_.insert(copy); }
+  void add(wire::CopyId copy) { known_.insert(known_.end(), copy); }
   [[nodiscard]] size_t size() const { return known_.size(); }
-  [[nodiscard]] bool knows(wire::CopyId copy) const { return known_.contains(copy); }
+  [[nodiscard]] bool knows_any(wire::CopyId first, size_t count) const {
+    const auto next = known_.lower_bound(first);
+    return next != known_.end() && *next - first < count;
+  }
   // For a copy that nothing rests on. Donors may come to, so even this order expires.
   void free(wire::CopyId copy) { queue_free(order_to_free(copy)); }
   // If it exists, it becomes a stray.

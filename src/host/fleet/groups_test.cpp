@@ -80,7 +80,7 @@ TEST_F(Groups, ClonesThatCrowdTheirOriginalsDonorsMoveAway) {
   while (children.size() < 4) {
     Process& child = children.emplace_back(state_, 1);
     for (Extent extent = 0; extent < kSize; ++extent) {
-      child.groups.inherit(extent, parent.groups);
+      child.groups.inherit({&extent, 1}, parent.groups);
       for (const DonorIndex donor : {0, 1}) child.groups.count_copy(extent, donor, +1);
     }
   }

@@ -2,11 +2,23 @@
 
 #include <algorithm>
 
+#include "host/fleet/placement.h"
+
 namespace farfence::host {
 
-CopyRef HostCopies::add_on(DonorIndex donor) {
+CopyRef HostCopies::add_on(DonorIndex donor, uint32_t count) {
   const std::lock_guard lock(state_.mutex);
-  return register_copy(donor);
+  return register_copy(donor, count);
+}
+
+uint32_t HostCopies::least_room(std::span<const DonorIndex> donors, Ceiling ceiling) const {
+  const std::lock_guard lock(state_.mutex);
+  uint32_t least = UINT32_MAX;
+  for (const DonorIndex donor : donors) {
+    const DonorView& view = state_.view[donor];
+    least = std::min(least, view.wanted == wire::Wanted{} ? room_on(view, ceiling) : 0);
+  }
+  return least;
 }
 
 // Many threads do this at once, while processes that are served already need the lock too.
@@ -22,20 +34,22 @@ void HostCopies::restore(std::span<const CopyRef> copies) {
   }
 }
 
-CopyRef HostCopies::register_copy(DonorIndex donor) {
+CopyRef HostCopies::register_copy(DonorIndex donor, uint32_t count) {
   blind_spell_.on_new_copy(state_.last_tick);
-  wire::CopyId id = state_.copy_ids.next();
-  while (registers_[donor].knows(id)) id = state_.copy_ids.next();  // A stray may have any name.
-  registers_[donor].add(id);
-  ++state_.words[donor].own_copies;
-  ++state_.view[donor].committed_extents;
-  return {.id = id, .donor = donor};
+  wire::CopyId first = state_.copy_ids.next(count);
+  while (registers_[donor].knows_any(first, count)) first = state_.copy_ids.next(count);  // A stray's name.
+  for (wire::CopyId id = first; id < first + count; ++id) registers_[donor].add(id);
+  state_.words[donor].own_copies += count;
+  state_.view[donor].committed_extents += count;
+  return {.id = first, .donor = donor};
 }
 
-void HostCopies::release(CopyRef copy) {
+void HostCopies::release(std::span<const CopyRef> copies) {
   const std::lock_guard lock(state_.mutex);
-  registers_[copy.donor].free(copy.id);
-  count_release(copy.donor);
+  for (const CopyRef copy : copies) {
+    registers_[copy.donor].free(copy.id);
+    count_release(copy.donor);
+  }
 }
 
 void HostCopies::part_with(CopyRef copy, const Keepers& keepers) {

@@ -22,10 +22,14 @@ class HostCopies {
       : state_(state), watch_(watch), registers_(state.view.size()) {}
 
   // A new copy is this host's until it is released, even if its grant is never asked for.
-  CopyRef add_on(DonorIndex donor);
+  // Several have names in a row, of which this returns the first.
+  CopyRef add_on(DonorIndex donor, uint32_t count = 1);
+  // The room that is left on the fullest of these donors, as far as this host knows.
+  [[nodiscard]] uint32_t least_room(std::span<const DonorIndex> donors, Ceiling ceiling) const;
   void restore(std::span<const CopyRef> copies);
   // For a copy that nothing rests on.
-  void release(CopyRef copy);
+  void release(CopyRef copy) { release({&copy, 1}); }
+  void release(std::span<const CopyRef> copies);
   // For any other. It is freed only on fresh word of both keepers, and otherwise comes back as a stray.
   void part_with(CopyRef copy, const Keepers& keepers);
   // For one that donors may have filled and counted on. If it exists, it comes back as a stray.
@@ -63,7 +67,7 @@ class HostCopies {
   void reset(DonorIndex donor);
   [[nodiscard]] size_t count_on(DonorIndex donor) const { return registers_[donor].size(); }
   [[nodiscard]] Instant freed_by(DonorIndex donor) const { return registers_[donor].freed_by(); }
-  CopyRef register_copy(DonorIndex donor);
+  CopyRef register_copy(DonorIndex donor, uint32_t count = 1);
   void tick(bool all_safe, Instant now);
   // Returns when to call again for that donor.
   Instant send_to(DonorIndex donor, Instant now);

@@ -73,6 +73,7 @@ SharedGroup ProcessGroups::group_to_restore_to(const DonorList& donors, size_t e
 }
 
 void ProcessGroups::expect(size_t extents) {
+  by_extent_.reserve(by_extent_.size() + extents);
   const std::lock_guard lock(state_.mutex);
   choose_groups_for(extents);
 }
@@ -98,8 +99,13 @@ void ProcessGroups::choose_groups_for(size_t extents) {
   while (room < extents) use(new_group());
 }
 
-void ProcessGroups::inherit(Extent extent, const ProcessGroups& parent) {
+void ProcessGroups::inherit(std::span<const Extent> extents, const ProcessGroups& parent) {
+  by_extent_.reserve(parent.by_extent_.size());
   const std::lock_guard lock(state_.mutex);
+  for (const Extent extent : extents) inherit(extent, parent);
+}
+
+void ProcessGroups::inherit(Extent extent, const ProcessGroups& parent) {
   const Group* origin = parent.by_extent_.at(extent);
   if (const auto own = std::ranges::find(shares_, origin, &Share::origin); own != shares_.end()) {
     join(extent, own->group);
@@ -113,16 +119,31 @@ void ProcessGroups::inherit(Extent extent, const ProcessGroups& parent) {
   share.group->crowds_its_donors |= !fits;
 }
 
-void ProcessGroups::count_copy(Extent extent, DonorIndex donor, int change) {
+size_t ProcessGroups::follow(Extent leader, std::span<const Extent> extents) {
   const std::lock_guard lock(state_.mutex);
-  find_or_join(extent).count(donor, change);
+  const Group* const leaders = &find_or_join(leader);
+  const SharedGroup group =
+      std::ranges::find(shares_, leaders, [](const Share& share) { return share.group.get(); })->group;
+  extents = extents.first(std::min(extents.size(), room_in(*group)));
+  for (const Extent extent : extents) join(extent, group);
+  return extents.size();
 }
 
-void ProcessGroups::close(Extent extent) {
-  const auto entry = by_extent_.extract(extent);
-  if (!entry) return;
+void ProcessGroups::count_copies(std::span<const Extent> extents, DonorIndex donor, int change) {
   const std::lock_guard lock(state_.mutex);
-  quit(*entry.mapped());
+  for (const Extent extent : extents) find_or_join(extent).count(donor, change);
+}
+
+void ProcessGroups::close(std::span<const Extent> extents) {
+  const std::lock_guard lock(state_.mutex);
+  for (const Extent extent : extents) {
+    const auto entry = by_extent_.extract(extent);
+    if (!entry) continue;
+    for (const CopyRef copy : record_.extents[extent].copies) {
+      if (copy.id != 0) entry.mapped()->count(copy.donor, -1);
+    }
+    quit(*entry.mapped());
+  }
 }
 
 void ProcessGroups::note_misses(uint64_t misses, Instant now) {
@@ -192,7 +213,7 @@ Group& ProcessGroups::find_or_join(Extent extent) {
   if (const auto found = by_extent_.find(extent); found != by_extent_.end()) return *found->second;
   std::erase_if(filling_, [&](const SharedGroup& group) { return room_in(*group) == 0; });
   if (filling_.empty()) choose_groups_for(1);
-  return *join(extent, filling_[by_extent_.size() % filling_.size()]).group;
+  return *join(extent, filling_[turn_++ % filling_.size()]).group;
 }
 
 ProcessGroups::Share& ProcessGroups::join(Extent extent, const SharedGroup& group) {

@@ -33,11 +33,11 @@ class RepairThrottle : public JobBound {
   // Donors make these wait for repairs, so they must hold no job that a repair needs.
   JobBound thirds;
 
-  // Whether the donor answers at once.
-  enum class Asking : uint8_t { prompt, queued };
+  // Whether the donor answers at once. Long lists of grants have a turn of their own.
+  enum class Asking : uint8_t { prompt, queued, grants };
 
   // A sync or an audit is as large as two pages, and every host has some for a donor that has restarted. So
-  // each leaves only one of either sort unanswered there, until `overdue`, and for longer once the donor has
+  // each leaves only one of each sort unanswered there, until `overdue`, and for longer once the donor has
   // let one lapse. False if it has one already.
   [[nodiscard]] bool begin_asking(DonorIndex donor, Asking asking, Instant now, Instant overdue) {
     Turn& turn = turn_of(donor, asking);
@@ -66,7 +66,7 @@ class RepairThrottle : public JobBound {
   Turn& turn_of(DonorIndex donor, Asking asking) { return turns_[donor][static_cast<size_t>(asking)]; }
 
   std::atomic<uint64_t> copies_repaired_ = 0;
-  std::vector<std::array<Turn, 2>> turns_{kMaxDonors};
+  std::vector<std::array<Turn, 3>> turns_{kMaxDonors};
 };
 
 }  // namespace farfence::host

@@ -159,6 +159,15 @@ void PageTable::mark_empty(PageRange pages) {
   }
 }
 
+bool PageTable::prepare_version(Page page) {
+  const Extent extent = extent_of(page);
+  if (written(extent)) return true;
+  const bool has_room =
+      back_versions(record_, {&extent, 1}) && (page >= copied_ || back_versions(*child_, {&extent, 1}));
+  lacked_room_ |= !has_room;
+  return has_room;
+}
+
 void PageTable::set_version(Page page, wire::Version version) {
   const wire::Version before = this->version(page);
   if (before == version) return;

@@ -82,6 +82,10 @@ class PageTable {
     FARFENCE_CHECK(!overwritten_by_backup());  // The next daemon finds that too, by the channel.
     return stored < kLostMark ? stored : kLostVersion;
   }
+  // Before a page that has no version gets one. False if `state-dir` has no room for its extent's table.
+  [[nodiscard]] bool prepare_version(Page page);
+  // Whether that has happened since the last call.
+  bool take_lack_of_room() { return std::exchange(lacked_room_, false); }
   void set_version(Page page, wire::Version version);
   // After any change to the record without which the process could not be served.
   void count_change();
@@ -180,6 +184,7 @@ class PageTable {
   uint64_t lost_ = 0;
   int32_t unrecovered_pages_ = 0;
   PartitionRecord* child_ = nullptr;
+  bool lacked_room_ = false;
   Page copied_ = 0;  // It has the versions before this.
   alignas(64) std::array<std::atomic<int32_t>, static_cast<size_t>(PageState::outbox) + 1> counts_{
       kArenaPages};

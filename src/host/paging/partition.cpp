@@ -72,8 +72,13 @@ std::optional<Inheritance> Partition::on_fork() {
 void Partition::trim_record() {
   PartitionCore& core = inside_->core;
   const PartitionCore::Lock lock(core.mutex);
-  if (core.context.map.is_restored() && !core.calls.in_progress() && !core.room.busy())
-    core.context.replicas.unback_unused();
+  if (core.context.table.take_lack_of_room()) {
+    core.context.map.retry_writes();
+    core.context.surroundings.wake_for_upkeep();
+  }
+  if (!core.context.map.is_restored() || core.calls.in_progress() || core.room.busy()) return;
+  core.context.replicas.unback_unused();
+  core.context.replicas.table_room.claim(core.context.map.tally().count_committed());
 }
 
 void Partition::kill(std::string_view reason, Instant now) {

@@ -5,6 +5,7 @@
 #include "host/fleet/balancer.h"
 #include "host/fleet/discovery.h"
 #include "host/fleet/process_groups.h"
+#include "host/replicas/alike.h"
 
 namespace farfence::host {
 
@@ -26,12 +27,14 @@ std::optional<Refusal> Commitment::step(Budget& budget, Instant now) {
   if (!verdict_) verdict_ = judge(budget, now);
   const bool closed = close_abandoned(budget);
   // A request that cannot fit must take no room from other hosts, even for a moment.
-  grants_.hold_back(opened_ != 0 && (opened_ != extents_.size() || abandoned_));
+  grants_.hold_back(opened_ != 0 && (first_pass_ || abandoned_));
   if (verdict_ != Refusal::none) return closed ? verdict_ : std::nullopt;
   if (committed_ != extents_.size())
     map_.set_committing(
         {first_page_of(extents_.front()), first_page_of(extents_.back() + 1 - extents_.front())});
-  for (; committed_ != extents_.size() && budget.spend(); ++committed_) map_.commit(extents_[committed_]);
+  const size_t count = budget.spend_on_range(extents_.size() - committed_);
+  map_.commit(std::span(extents_).subspan(committed_, count));
+  committed_ += count;
   if (committed_ == extents_.size()) map_.set_committing({});
   claim_.resize(extents_.size() - committed_);  // The rest count as the run's own now.
   return committed_ == extents_.size() ? verdict_ : std::nullopt;
@@ -142,32 +145,70 @@ bool Commitment::choose_groups(Instant now) {
 
 std::optional<Refusal> Commitment::place_missing(Budget& budget, Instant now) {
   const Ceiling ceiling = claim_.ceiling();
-  const bool first_placing = opened_ != extents_.size();
   if (opened_ == 0 && !choose_groups(now)) return std::nullopt;
+  if (passed_ == 0 && !first_pass_ && !grants_.idle() && now < next_pass_) return std::nullopt;
   if (passed_ == 0) all_granted_ = true;
-  for (; passed_ != extents_.size(); ++passed_) {
-    if (!budget.spend()) return std::nullopt;
+  enum class Stage : uint8_t { unplaced, asked_for, granted };
+  const auto stage_of = [&](Extent extent) {
+    const Copies copies = map_.copies(extent);
+    const auto is_sound = [&](const Copy& copy) { return map_.view()[copy.donor()].sound(); };
+    if (map_.donors().domains_of(copies) < copies_ || !std::ranges::all_of(copies, is_sound))
+      return Stage::unplaced;
+    return map_.write_targets(extent).empty() ? Stage::asked_for : Stage::granted;
+  };
+  std::optional<Alike<decltype(stage_of)>> stages;
+  for (uint64_t revision = 0; passed_ != extents_.size(); ++passed_) {
+    if (!stages || revision != map_.revision()) stages.emplace(map_, stage_of);
+    revision = map_.revision();
+    if (!budget.spend_in_range()) return std::nullopt;
+    if (passed_ == opened_) open_block();
     const Extent extent = extents_[passed_];
-    map_.open(extent);
-    map_.make_do(extent, copies_ < map_.wanted());
-    opened_ = std::max(opened_, passed_ + 1);
-    for (const Copy& copy : map_.copies(extent)) {
-      if (!map_.view()[copy.donor()].up()) map_.remove(extent, copy.id());  // Nothing is in it yet.
+    const Stage stage = (*stages)(extent);
+    if (stage == Stage::unplaced) {
+      if (!budget.spend()) return std::nullopt;
+      if (const Refusal refusal = place(passed_, ceiling, now); refusal != Refusal::none) return refusal;
     }
-    for (Copies copies = map_.copies(extent); map_.donors().domains_of(copies) < copies_;
-         copies = map_.copies(extent)) {
-      const wire::Need need = copies.size() < kLeastCopies ? claim_.need() : wire::Need::further;
-      const Refusal refusal = grants_.place(extent, copies, {.ceiling = ceiling, .need = need}, now);
-      if (refusal != Refusal::none) return refusal;
-    }
-    replace_late_grant(extent, ceiling, now);
-    all_granted_ &= !map_.write_targets(extent).empty();
+    all_granted_ &= stage == Stage::unplaced ? !map_.write_targets(extent).empty() : stage == Stage::granted;
   }
   passed_ = 0;
+  if (block_ > kLeaders) next_pass_ = now + kBetweenLongPasses;
+  const bool first_placing = std::exchange(first_pass_, false);
   // Later, the loads may be overstated: a donor that refuses a grant counts as full.
   if (!first_placing) return Refusal::none;
   const bool must_ask = !informed_ && !claim_.is_covered() && fleet_.room.lags_behind_reserved(ceiling);
   return must_ask || !claim_.leaves_room_for_repair() ? Refusal::capacity : Refusal::none;
+}
+
+void Commitment::open_block() {
+  for (const size_t end = std::min(opened_ + block_, extents_.size()); opened_ != end; ++opened_)
+    open(extents_[opened_]);
+}
+
+void Commitment::open(Extent extent) {
+  map_.open(extent);
+  map_.make_do(extent, copies_ < map_.wanted());
+}
+
+Refusal Commitment::place(size_t index, Ceiling ceiling, Instant now) {
+  const Extent extent = extents_[index];
+  open(extent);  // A call may have released it meanwhile.
+  for (const Copy& copy : map_.copies(extent)) {
+    if (!map_.view()[copy.donor()].up()) map_.remove(extent, copy.id());  // Nothing is in it yet.
+  }
+  const bool leads = first_pass_ && map_.copies(extent).empty();
+  for (Copies copies = map_.copies(extent); map_.donors().domains_of(copies) < copies_;
+       copies = map_.copies(extent)) {
+    const wire::Need need = copies.size() < kLeastCopies ? claim_.need() : wire::Need::further;
+    const Refusal refusal = grants_.place(extent, copies, {.ceiling = ceiling, .need = need}, now);
+    if (refusal != Refusal::none) return refusal;
+  }
+  replace_late_grant(extent, ceiling, now);
+  if (!leads) return Refusal::none;
+  std::vector<Extent> followers;
+  for (size_t next = index + kLeaders; next < opened_ && !map_.groups().has(extents_[next]); next += kLeaders)
+    followers.push_back(extents_[next]);
+  grants_.add_like(extent, followers, ceiling);
+  return Refusal::none;
 }
 
 void Commitment::replace_late_grant(Extent extent, Ceiling ceiling, Instant now) {
@@ -187,10 +228,12 @@ void Commitment::abandon() {
 }
 
 bool Commitment::close_abandoned(Budget& budget) {
-  for (; abandoned_ && opened_ != 0; --opened_) {
-    if (!budget.spend()) return false;
-    map_.close(extents_[opened_ - 1]);
-  }
+  if (!abandoned_) return true;
+  const size_t count = budget.spend_on_range(opened_);
+  opened_ -= count;
+  if (count != 0) map_.close(std::span(extents_).subspan(opened_, count));
+  if (opened_ != 0) return false;
+  first_pass_ = true;
   abandoned_ = false;
   return true;
 }

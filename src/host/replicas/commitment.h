@@ -28,6 +28,11 @@ class Commitment {
 
  private:
   static constexpr Duration kWaitForMoves = 250ms;
+  // Many extents are placed in blocks. The first so many of each are placed by themselves, and the others
+  // follow those in turn. So neighbours still have different donors.
+  static constexpr size_t kLeaders = 16;
+  static constexpr size_t kLongestBlock = 1024;
+  static constexpr Duration kBetweenLongPasses = 20ms;
 
   // After a refusal. Whether there is now less to ask for.
   bool do_without_third(bool has_waited);
@@ -38,6 +43,9 @@ class Commitment {
   [[nodiscard]] bool choose_groups(Instant now);
   // Goes on with a pass over the extents. Nothing until that has ended.
   std::optional<channel::Refusal> place_missing(Budget& budget, Instant now);
+  void open_block();
+  void open(Extent extent);
+  channel::Refusal place(size_t index, Ceiling ceiling, Instant now);
   void abandon();
   bool close_abandoned(Budget& budget);
   void replace_late_grant(Extent extent, Ceiling ceiling, Instant now);
@@ -52,6 +60,9 @@ class Commitment {
   size_t passed_ = 0;
   size_t opened_ = 0;
   size_t committed_ = 0;
+  const size_t block_ = std::clamp<size_t>(extents_.size() / kLeaders, 1, kLongestBlock);
+  Instant next_pass_{};       // Until then, there is none while grants are on their way.
+  bool first_pass_ = true;    //
   bool all_granted_ = false;  // So far in this pass.
   bool abandoned_ = false;    // Until those that were opened are closed again.
   std::optional<channel::Refusal> verdict_;

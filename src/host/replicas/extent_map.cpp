@@ -1,10 +1,12 @@
 #include "host/replicas/extent_map.h"
 
 #include <algorithm>
+#include <bit>
 #include <map>
 
 #include "host/fleet/host_copies.h"
 #include "host/fleet/process_groups.h"
+#include "host/replicas/alike.h"
 
 namespace farfence::host {
 namespace {
@@ -35,15 +37,19 @@ ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet)
 }
 
 void ExtentMap::restore(Extent extent) {
-  if (extent < restored_before_ || !record_.groups_used[extent / kGroupExtents]) return;
-  if (committed(extent)) return;
+  if (extent >= restored_before_ && enter_recorded(extent)) note_committed({&extent, 1});
+}
+
+// False if there is nothing to enter.
+bool ExtentMap::enter_recorded(Extent extent) {
+  if (!record_.groups_used[extent / kGroupExtents] || committed(extent)) return false;
   ExtentRecord& stored = record_.extents[extent];
   if (record_.committing.load().contains(first_page_of(extent)) &&
       std::ranges::any_of(stored.copies, [](CopyRef copy) { return copy.id != 0; }))
     stored.committed = true;
   if (!stored.committed) {
     for (auto& copy : stored.copies) copy = CopyRef{};  // The fleet will find and free them.
-    return;
+    return false;
   }
   prepare(extent);
   if (sets_->open.empty()) fleet_.copies.enrol(first_ticket());
@@ -62,17 +68,49 @@ void ExtentMap::restore(Extent extent) {
     if (stored.written && ((stored.suspect_copies >> slot & 1) != 0 || view()[copy.donor].forged))
       suspect_forgery(extent, copy.id);
   }
+  confirm_if_unwritten(extent);
+  return true;
+}
+
+// As `note_change` for each, but that Repair is spared those for which it would find nothing to do.
+void ExtentMap::note_committed(std::span<const Extent> extents) {
+  Alike is_at_rest(*this, [&](Extent extent) { return needs_nothing(extent); });
+  for (const Extent extent : extents) {
+    if (is_at_rest(extent)) {
+      record_.extents[extent].checked_under.store(circumstances(extent), std::memory_order_relaxed);
+    } else {
+      record_if_checked(extent);
+      agenda_.add_changed(extent);
+    }
+    publish_best(extent);
+  }
+  tally_.review(extents);
+}
+
+bool ExtentMap::needs_nothing(Extent extent) const {
   const auto stays = [&](const Copy& copy) {
-    return view()[copy.donor()].sound() && view()[copy.donor()].keeps_copies();
+    return copy.checked() && view()[copy.donor()].sound() && view()[copy.donor()].keeps_copies();
   };
-  if (!confirm_if_unwritten(extent) || !settled(extent) || !std::ranges::all_of(copies(extent), stays))
-    return note_change(extent);
-  tally_.review(extent);  // Repair would find nothing to do.
-  publish_best(extent);
+  return settled(extent) && std::ranges::all_of(copies(extent), stays) && !states()[extent].makes_do &&
+         !sets_->spares.contains(extent);
+}
+
+uint64_t ExtentMap::likeness(Extent extent) const {
+  const State& state = states()[extent];
+  if (donors_.has_walks() || state.makes_do || sets_->spares.contains(extent)) return 0;
+  uint64_t likeness = committed(extent) ? 3 : 2;
+  for (const Copy& copy : state.copies) {
+    if (copy.doubted || copy.unchecked || copy.forgery != Forgery::none) return 0;
+    const uint64_t stage = copy.id() == 0 ? 0 : 4 + (2 * int{copy.granted}) + int{copy.complete};
+    likeness = (((likeness * kMaxDonors) + copy.donor()) * 8) + stage;
+  }
+  static_assert(kMaxCopies * std::bit_width((kMaxDonors * 8) - 1) + 2 <= 64);
+  return likeness;
 }
 
 void ExtentMap::restore_before(Extent end) {
   if (is_restored()) return;
+  std::vector<Extent> entered;
   while (!is_restored()) {
     const Extent extent = restored_before_;
     if (!record_.groups_used[extent / kGroupExtents]) {
@@ -80,9 +118,10 @@ void ExtentMap::restore_before(Extent end) {
       continue;
     }
     if (extent >= end) break;
-    restore(extent);
+    if (enter_recorded(extent)) entered.push_back(extent);
     ++restored_before_;
   }
+  note_committed(entered);
   constexpr Extent kWorthTheFleetsLock = 512;
   if (is_restored() || restored_before_ - registered_before_ >= kWorthTheFleetsLock) register_restored();
   if (!is_restored()) return;
@@ -212,6 +251,7 @@ void ExtentMap::make_spare(Extent extent, wire::CopyId id) {
 
 void ExtentMap::enter_spare(Extent extent, const Copy& spare) {
   enter(extent, spare);
+  sets_->groups.count_copy(extent, spare.donor(), +1);
   ++revision_;
 }
 
@@ -233,9 +273,11 @@ void ExtentMap::rely_on_all(Extent extent) {
 }
 
 void ExtentMap::open(Extent extent) {
-  record_.groups_used[extent / kGroupExtents] = true;
-  if (sets_->open.empty()) fleet_.copies.enrol(first_ticket());
-  if (sets_->open.insert(extent).second) prepare(extent);
+  record_.groups_used[extent / kGroupExtents].store(true, std::memory_order_release);
+  const size_t before = sets_->open.size();
+  if (before == 0) fleet_.copies.enrol(first_ticket());
+  sets_->open.insert(sets_->open.end(), extent);
+  if (sets_->open.size() != before) prepare(extent);
 }
 
 void ExtentMap::prepare(Extent extent) {
@@ -244,24 +286,57 @@ void ExtentMap::prepare(Extent extent) {
   tally_.prepare(extent);
 }
 
-void ExtentMap::commit(Extent extent) {
-  record_.extents[extent].committed = true;
-  routes_.set_committed(extent, true);
-  note_change(extent);
+void ExtentMap::commit(std::span<const Extent> extents) {
+  for (const Extent extent : extents) {
+    record_.extents[extent].committed.store(true, std::memory_order_release);
+    routes_.set_committed(extent, true);
+  }
+  note_committed(extents);
 }
 
-void ExtentMap::close(Extent extent) {
-  record_.extents[extent].committed = false;
-  record_.extents[extent].written = false;
-  routes_.set_committed(extent, false);
-  note_change(extent);
-  for (const Copy& copy : copies(extent)) remove(extent, copy.id());
-  states()[extent] = {};
-  agenda_.forget(extent);
-  for (const Copy& spare : spares(extent)) fleet_.copies.release(spare.ref);
-  sets_->spares.erase(extent);
-  sets_->groups.close(extent);
-  if (sets_->open.erase(extent) != 0 && sets_->open.empty()) fleet_.copies.withdraw(first_ticket());
+void ExtentMap::close(std::span<const Extent> extents) {
+  for (const Extent extent : extents) {
+    record_.extents[extent].committed.store(false, std::memory_order_release);
+    record_.extents[extent].written.store(false, std::memory_order_release);
+    routes_.set_committed(extent, false);
+    routes_.publish(extent, {}, {});
+  }
+  sets_->groups.close(extents);
+  tally_.review(extents);
+  const bool was_enrolled = !sets_->open.empty();
+  std::vector<CopyRef> released;
+  for (const Extent extent : extents) {
+    ExtentRecord& stored = record_.extents[extent];
+    for (size_t slot = 0; slot < kMaxCopies; ++slot) {
+      const CopyRef copy = slots(extent)[slot].ref;
+      if (copy.id == 0) continue;
+      stored.copies[slot].store({}, std::memory_order_release);
+      sets_->unread.erase({extent, copy.id});
+      released.push_back(copy);
+    }
+    stored.suspect_copies.store(0, std::memory_order_release);
+    states()[extent] = {};
+    agenda_.add_changed(extent);
+    agenda_.forget(extent);
+    for (const Copy& spare : spares(extent)) released.push_back(spare.ref);
+    sets_->spares.erase(extent);
+    sets_->open.erase(extent);
+  }
+  ++revision_;
+  fleet_.copies.release(released);
+  if (was_enrolled && sets_->open.empty()) fleet_.copies.withdraw(first_ticket());
+}
+
+// A part at a time, since all processes need the fleet's lock.
+void ExtentMap::close_between(Extent first, Extent end) {
+  while (true) {
+    std::vector<Extent> part;
+    for (auto at = open_extents().lower_bound(first);
+         at != sets_->open.end() && *at < end && part.size() < kExtentsAtOnce; ++at)
+      part.push_back(*at);
+    if (part.empty()) return;
+    close(part);
+  }
 }
 
 Copy ExtentMap::judged(Extent extent, Copy copy) const {
@@ -358,14 +433,17 @@ size_t ExtentMap::complete_domains(Extent extent) const {
 void ExtentMap::enter(Extent extent, const Copy& copy) {
   FARFENCE_CHECK(is_restored());
   const size_t slot = slot_of(extent, 0);
-  record_.extents[extent].copies.at(slot) = copy.ref;
+  record_.extents[extent].copies.at(slot).store(copy.ref, std::memory_order_release);
   states()[extent].copies[slot] = copy;
-  sets_->groups.count_copy(extent, copy.donor(), +1);
-  states()[extent].setbacks[slot] = copy.granted ? ++last_setback_ : 0;  // A spare may have been here before.
+  states()[extent].setbacks[slot] = copy.granted ? next_setback() : 0;  // A spare may have been here before.
 }
 
-void ExtentMap::add(Extent extent, CopyRef copy, bool unchecked) {
-  enter(extent, {.ref = copy, .dispensable = true, .unfilled = true, .unchecked = unchecked});
+void ExtentMap::add(std::span<const Extent> extents, CopyRef first, bool unchecked) {
+  for (CopyRef copy = first; const Extent extent : extents) {
+    enter(extent, {.ref = copy, .dispensable = true, .unfilled = true, .unchecked = unchecked});
+    ++copy.id;
+  }
+  sets_->groups.count_copies(extents, first.donor, +1);
   take_view();  // The fleet chose the donor from a view that may be newer than this one.
 }
 
@@ -401,7 +479,7 @@ void ExtentMap::set_granted(Extent extent, wire::CopyId id, bool cloned) {
   copy.unfilled &= !copy.complete;
   copy.unchecked &= copy.complete;
   copy.all_unread |= cloned && copies(extent).size() > wanted();  // The parent may be reading its own back.
-  note_change(extent);
+  if (committed(extent)) note_change(extent);
   ++revision_;
 }
 
@@ -415,7 +493,7 @@ void ExtentMap::set_complete(Extent extent, wire::CopyId id, bool complete) {
     copy.unfilled = false;
   } else {
     copy.unchecked = false;
-    states()[extent].setbacks[slot] = ++last_setback_;
+    states()[extent].setbacks[slot] = next_setback();
   }
   rely_on_all(extent);
   note_change(extent);
@@ -443,7 +521,7 @@ void ExtentMap::note_write(Page page, const Copies& targets) {
         copy.dispensable = donors_.domains_of(all_but(targets, copy.id())) >= domains_for_write(extent);
       continue;
     }
-    state.setbacks[slot] = ++last_setback_;
+    state.setbacks[slot] = next_setback();
     note_unread(extent, copy.id(), PageSet().set(page % kExtentPages));  // It will have to pull that.
     if (!copy.complete && !copy.doubted) continue;
     copy.complete = copy.doubted = copy.unchecked = false;

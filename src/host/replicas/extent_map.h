@@ -45,6 +45,7 @@ class ExtentMap {
   [[nodiscard]] const FleetView& view() const { return donors_.view(); }
   // Rises with every change that may let a waiting write go ahead.
   [[nodiscard]] uint64_t revision() const { return revision_; }
+  void retry_writes() { ++revision_; }
 
   [[nodiscard]] const KnownDonors& donors() const { return donors_; }
   [[nodiscard]] const Routes& routes() const { return routes_; }
@@ -65,8 +66,12 @@ class ExtentMap {
   void open(Extent extent);
   // From the first to the last, if they are committed in steps. The next daemon then finishes that.
   void set_committing(PageRange pages) { record_.committing = pages; }
-  void commit(Extent extent);
-  void close(Extent extent);  // Its versions must be zero, or all be set again before it is used.
+  void commit(Extent extent) { commit({&extent, 1}); }
+  void commit(std::span<const Extent> extents);
+  // Their versions must be zero, or all be set again before they are used.
+  void close(Extent extent) { close({&extent, 1}); }
+  void close(std::span<const Extent> extents);
+  void close_between(Extent first, Extent end);  // Those that are open.
 
   [[nodiscard]] Copies copies(Extent extent) const;
   [[nodiscard]] Copies copies_up(Extent extent) const;  // That are granted.
@@ -74,6 +79,8 @@ class ExtentMap {
   [[nodiscard]] const std::array<Copy, kMaxCopies>& slots(Extent extent) const {
     return states()[extent].copies;
   }
+  // Equal for extents whose copies are on the same donors and in the same plain state. Otherwise zero.
+  [[nodiscard]] uint64_t likeness(Extent extent) const;
   [[nodiscard]] const Copy* find(Extent extent, wire::CopyId id) const;
   [[nodiscard]] size_t slot_of(Extent extent, wire::CopyId id) const;  // kMaxCopies if there is none.
   // Empty unless they span enough failure domains. Late and ailing donors are left out if the rest do.
@@ -102,7 +109,9 @@ class ExtentMap {
   CopyRef vacate(Extent extent, wire::CopyId id);
 
   // A clone is `unchecked` if its original is.
-  void add(Extent extent, CopyRef copy, bool unchecked = false);
+  void add(Extent extent, CopyRef copy, bool unchecked = false) { add({&extent, 1}, copy, unchecked); }
+  // One to each, with names in a row.
+  void add(std::span<const Extent> extents, CopyRef first, bool unchecked = false);
   // For a copy that has no page that is wanted, or that no longer exists.
   void remove(Extent extent, wire::CopyId id);
   // For one that was never granted, and whose name its donor may use for a stray.
@@ -131,13 +140,16 @@ class ExtentMap {
  private:
   struct State {
     std::array<Copy, kMaxCopies> copies;
-    std::array<uint64_t, kMaxCopies> setbacks;
+    std::array<uint32_t, kMaxCopies> setbacks;
     bool makes_do;
   };
   struct Sets;
 
   [[nodiscard]] State* states() const { return states_.as<State>(); }
   void prepare(Extent extent);
+  bool enter_recorded(Extent extent);
+  void note_committed(std::span<const Extent> extents);
+  [[nodiscard]] bool needs_nothing(Extent extent) const;
   void register_restored();
   bool take_view();
   void catch_up(Extent extent, const FleetView& before);
@@ -152,6 +164,7 @@ class ExtentMap {
   void doubt(Extent extent, wire::CopyId id);
   void take_strays(const std::vector<Stray>& strays);
   void enter(Extent extent, const Copy& copy);
+  uint32_t next_setback() { return last_setback_ = std::max(last_setback_ + 1, 1U); }
   void set_forgery(Extent extent, size_t slot, Forgery forgery);
   void rely_on_all(Extent extent);
 
@@ -166,7 +179,7 @@ class ExtentMap {
   Extent restored_before_ = 0;
   Extent registered_before_ = 0;  // With the fleet.
   uint64_t revision_ = 0;
-  uint64_t last_setback_ = 0;
+  uint32_t last_setback_ = 0;
 };
 
 }  // namespace farfence::host

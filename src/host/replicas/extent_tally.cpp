@@ -1,9 +1,10 @@
 #include "host/replicas/extent_tally.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "host/fleet/fleet.h"
-#include "host/replicas/extent_map.h"
+#include "host/replicas/alike.h"
 
 namespace farfence::host {
 
@@ -23,9 +24,30 @@ void ExtentTally::draw_on(SharedRoom room) {
 }
 
 void ExtentTally::review(Extent extent) {
-  count(counted(extent), -1);
-  counted(extent) = exposure_of(extent);
-  count(counted(extent), +1);
+  const Exposure exposure = exposure_of(extent);
+  if (exposure == counted(extent)) return;
+  count(std::exchange(counted(extent), exposure), -1);
+  count(exposure, +1);
+}
+
+void ExtentTally::review(std::span<const Extent> extents) {
+  Alike exposure(map_, [&](Extent extent) { return exposure_of(extent); });
+  static_assert(std::has_unique_object_representations_v<Exposure>);
+  using Words = std::array<uint16_t, sizeof(Exposure) / sizeof(uint16_t)>;
+  absl::flat_hash_map<Words, int> changes;
+  const auto note = [&](const Exposure& one, int sign) {
+    if (one.committed) changes[std::bit_cast<Words>(one)] += sign;
+  };
+  for (const Extent extent : extents) {
+    note(counted(extent), -1);
+    note(counted(extent) = map_.committed(extent) ? exposure(extent) : Exposure{}, +1);
+  }
+  for (const auto& [words, change] : changes) count(std::bit_cast<Exposure>(words), change);
+}
+
+bool ExtentTally::all_are_whole() const {
+  return !map_.donors().has_walks() && totals_.single_copy == 0 && totals_.missing_third == 0 &&
+         totals_.committed == map_.open_extents().size();
 }
 
 ExtentTotals ExtentTally::totals() const {

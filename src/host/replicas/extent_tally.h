@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "base/first_touch.h"
 #include "base/mapping.h"
@@ -23,6 +24,7 @@ class ExtentTally {
 
   // After any change to it.
   void review(Extent extent);
+  void review(std::span<const Extent> extents);
 
   void prepare(Extent extent) { touch_for_writing(counted(extent)); }
   // Its extents count against that room, which never changes.
@@ -31,6 +33,8 @@ class ExtentTally {
 
   [[nodiscard]] uint64_t count_committed() const { return totals_.committed; }
   [[nodiscard]] ExtentTotals totals() const;
+  // Whether every open extent is known to be committed and whole.
+  [[nodiscard]] bool all_are_whole() const;
   // Works out afresh what this map adds to the fleet's sums. Nothing if its own totals have gone astray.
   [[nodiscard]] std::optional<ExtentSums> recount() const;
   // Whether some committed extent has a copy on no donor at all, not even on one that is away.
@@ -45,10 +49,12 @@ class ExtentTally {
     bool unchecked;
     bool missing_third;
     uint8_t out_of_reach;  // See ThirdCopies.
-    uint8_t sole_count;
+    uint16_t sole_count;
     std::array<DonorIndex, kMaxCopies> sole;
     DonorSet donors;
     DonorSet holders;
+
+    bool operator==(const Exposure&) const = default;
   };
 
   [[nodiscard]] Exposure& counted(Extent extent) const { return exposures_.as<Exposure>()[extent]; }

@@ -6,6 +6,12 @@
 #include "host/replicas/surplus.h"
 
 namespace farfence::host {
+namespace {
+
+constexpr Duration kPatience = 20ms;
+constexpr size_t kLongBatch = 128;
+
+}  // namespace
 
 channel::Refusal Grants::add_copy(Extent extent, const Copies& partners, Ceiling ceiling, Instant now) {
   return place(extent, partners, {.ceiling = ceiling}, now);
@@ -34,113 +40,205 @@ channel::Refusal Grants::place(Extent extent, const Copies& partners, PlacementR
   const auto placed = fleet_.placer.place_copy(request, map_.groups().of(extent), now);
   if (!placed) return placed.error();
   make_way(map_, fleet_, extent, partners);
-  ask(extent, *placed, request.ceiling);
-  pending_[placed->id].despite_drain = request.despite_drain;
+  map_.add(extent, *placed);
+  ask({static_cast<DonorIndex>(placed->donor), request.ceiling, request.despite_drain},
+      {.copy = placed->id, .tag = extent});
   return channel::Refusal::none;
 }
 
 void Grants::add_copy_on(Extent extent, DonorIndex donor, Ceiling ceiling) {
-  ask(extent, fleet_.copies.add_on(donor), ceiling);
+  const CopyRef copy = fleet_.copies.add_on(donor);
+  map_.add(extent, copy);
+  ask({donor, ceiling}, {.copy = copy.id, .tag = extent});
 }
 
-void Grants::add_clone(Extent extent, const Copy& original, Ceiling ceiling) {
-  ask(extent, fleet_.copies.add_on(original.donor()), ceiling, original);
+void Grants::add_like(Extent leader, std::span<const Extent> extents, Ceiling ceiling) {
+  constexpr uint32_t kAmple = 16;  // So the last of a donor's room is still placed an extent at a time.
+  if (extents.empty()) return;
+  DonorList donors;
+  for (const Copy& copy : map_.copies(leader)) donors.push_back(copy.donor());
+  const size_t most = std::min<size_t>(extents.size(), fleet_.copies.least_room(donors, ceiling) / kAmple);
+  extents = extents.first(map_.groups().follow(leader, extents.first(most)));
+  if (extents.empty()) return;
+  for (const DonorIndex donor : donors) {
+    const CopyRef first = fleet_.copies.add_on(donor, extents.size());
+    map_.add(extents, first);
+    for (wire::CopyId id = first.id; const Extent extent : extents)
+      ask({donor, ceiling}, {.copy = id++, .tag = extent});
+  }
+}
+
+void Grants::add_clones(std::span<const Extent> extents, const ExtentMap& parent, Ceiling ceiling) {
+  struct Originals {
+    std::vector<Extent> extents;
+    std::vector<wire::CopyId> ids;
+  };
+  std::map<std::pair<DonorIndex, bool>, Originals> by_donor_and_doubt;
+  for (const Extent extent : extents) {
+    for (const Copy& copy : parent.copies_up(extent)) {
+      if (!copy.complete) continue;
+      Originals& originals = by_donor_and_doubt[{copy.donor(), copy.unchecked}];
+      originals.extents.push_back(extent);
+      originals.ids.push_back(copy.id());
+    }
+  }
+  for (const auto& [key, originals] : by_donor_and_doubt) {
+    const auto [donor, unchecked] = key;
+    const CopyRef first = fleet_.copies.add_on(donor, originals.extents.size());
+    map_.add(originals.extents, first, unchecked);
+    for (size_t index = 0; index < originals.ids.size(); ++index) {
+      ask({donor, ceiling},
+          {.copy = first.id + index, .clone_of = originals.ids[index], .tag = originals.extents[index]});
+    }
+  }
 }
 
 void Grants::confirm(Extent extent, const Copy& copy, Ceiling ceiling) {
-  const Pending grant{.item = {.copy = copy.id(), .tag = extent}, .donor = copy.donor(), .ceiling = ceiling};
-  const auto asked = pending_.find(copy.id());
-  if (asked != pending_.end() && asked->second.donor == copy.donor()) return;
-  pending_[copy.id()] = grant;
+  if (confirming_.emplace(copy.donor(), copy.id()).second)
+    ask({copy.donor(), ceiling}, {.copy = copy.id(), .tag = extent});
+}
+
+void Grants::ask(const Terms& terms, wire::GrantItem item) {
+  uint64_t& number = filling_[terms.donor];
+  auto batch = batches_.find(number);
+  if (batch == batches_.end() || batch->second.terms.key() != terms.key() ||
+      batch->second.items.size() == wire::kMaxCopiesPerMessage) {
+    batch = batches_.emplace_hint(batches_.end(), number = ++last_batch_, Batch{.terms = terms});
+  }
+  batch->second.items.push_back(item);
   due_ = {};
 }
 
-void Grants::ask(Extent extent, CopyRef copy, Ceiling ceiling, const Copy& original) {
-  map_.add(extent, copy, original.unchecked);
-  pending_[copy.id] = {.item = {.copy = copy.id, .clone_of = original.id(), .tag = extent},
-                       .donor = static_cast<DonorIndex>(copy.donor),
-                       .ceiling = ceiling};
-  due_ = {};
+size_t Grants::pending() const {
+  size_t count = 0;
+  for (const auto& [number, batch] : batches_) count += batch.items.size();
+  return count;
+}
+
+// A stray on another donor can have the name of a copy that was asked for here.
+bool Grants::is_obsolete(DonorIndex donor, const wire::GrantItem& item) const {
+  const Copy* copy = map_.find(item.tag, item.copy);
+  return copy == nullptr || copy->donor() != donor || (copy->granted && !map_.view()[donor].up());
+}
+
+void Grants::drop_obsolete(Batch& batch) {
+  std::erase_if(batch.items, [&](const wire::GrantItem& item) {
+    if (!is_obsolete(batch.terms.donor, item)) return false;
+    confirming_.erase({batch.terms.donor, item.copy});
+    return true;
+  });
+}
+
+void Grants::end_turn(Batch& batch) {
+  if (std::exchange(batch.has_turn, false))
+    fleet_.repairs.end_asking(batch.terms.donor, RepairThrottle::Asking::grants);
 }
 
 Instant Grants::send(Outgoing& outgoing, Instant now) {
-  constexpr Duration kPatience = 20ms;
-  constexpr Duration kRest = 300us;
-  constexpr int kMostAtOnce = 1024;
-  if (pending_.empty() || held_back_) return kNever;
-  if (next_ == 0) {
-    if (now < due_) return due_;
-    due_ = now + kPatience;
+  if (batches_.empty() || held_back_) return kNever;
+  if (now < due_) return due_;
+  due_ = now + kPatience;
+  const bool reviews = now >= next_review_;
+  if (reviews) next_review_ = due_;
+  for (auto at = batches_.begin(); at != batches_.end();) {
+    auto& [number, batch] = *at;
+    if (reviews && !map_.view()[batch.terms.donor].up()) drop_obsolete(batch);
+    due_ = std::min(due_, now < batch.due ? batch.due : send(number, batch, outgoing, now));
+    at = batch.items.empty() ? batches_.erase(at) : std::next(at);
   }
-
-  const auto is_obsolete = [&](const auto& entry) {
-    const Copy* copy = map_.find(entry.second.item.tag, entry.first);
-    // A stray on another donor can have the name of a copy that was asked for here.
-    return copy == nullptr || copy->donor() != entry.second.donor ||
-           (copy->granted && !map_.view()[copy->donor()].up());
-  };
-  std::map<std::tuple<DonorIndex, uint32_t, uint64_t, bool>, std::vector<wire::GrantItem>> batches;
-  auto entry = pending_.lower_bound(next_);
-  for (int seen = 0; seen < kMostAtOnce && entry != pending_.end(); ++seen) {
-    if (is_obsolete(*entry)) {
-      entry = pending_.erase(entry);
-      continue;
-    }
-    Pending& grant = entry++->second;
-    if (now < grant.due) continue;
-    if (grant.sendings.count != 0) fleet_.note_unanswered(grant.donor, grant.sendings);
-    grant.sendings.add(now);
-    const uint32_t ceiling = grant.ceiling.on(map_.view()[grant.donor].capacity_extents);
-    batches[{grant.donor, ceiling, grant.ceiling.reserved_heard, grant.despite_drain}].push_back(grant.item);
-    grant.due = now + std::max(kPatience + 4 * fleet_.round_trip(grant.donor), grant.sendings.backoff());
-  }
-  next_ = entry != pending_.end() ? entry->first : 0;
-  for (const auto& [key, items] : batches) {
-    const auto [donor, ceiling, reserved_heard, despite_drain] = key;
-    for (std::span rest(items); !rest.empty();) {
-      const auto batch = rest.first(std::min(rest.size(), wire::kMaxCopiesPerMessage));
-      const wire::Header header{.kind = wire::Kind::grant, .count = static_cast<uint16_t>(batch.size())};
-      outgoing.add(map_.view()[donor].address, Traffic::bulk, header)
-          .put(wire::Grant{.ticket = map_.first_ticket(),
-                           .ceiling_millionths = ceiling,
-                           .knows_of_drain = map_.view()[donor].draining ? 1U : 0U,
-                           .drains_heard = fleet_.room.drains_heard_from(donor),
-                           .reserved_heard = reserved_heard,
-                           .despite_drain = despite_drain ? 1U : 0U})
-          .put_all(batch);
-      rest = rest.subspan(batch.size());
-    }
-  }
-  return next_ != 0 ? now + kRest : std::max(due_, now);
+  return due_;
 }
 
-void Grants::on_reply(const wire::Header& header, wire::Reader reader) {
-  for (const wire::GrantItem& answer : reader.take<wire::GrantItem>(header.count)) {
-    const auto found = pending_.find(answer.copy);
-    if (found == pending_.end() || !map_.donors().is_current(found->second.donor, header)) continue;
-    if (answer.status == wire::Status::drain_unheard) {
-      fleet_.watch.ask_for_news(found->second.donor);
-      found->second.sendings = {};
-      found->second.put_off = true;
-      continue;
-    }
-    const Pending grant = found->second;
-    pending_.erase(found);
-    const Extent extent = grant.item.tag;
-    const Copy* copy = map_.find(extent, answer.copy);
-    if (copy == nullptr || copy->donor() != grant.donor) continue;
-    if (answer.status == wire::Status::ok) {
-      map_.set_granted(extent, answer.copy, grant.item.clone_of != 0);
-      if (grant.put_off) advanced_ = true;
-      continue;
-    }
-    if (answer.status == wire::Status::no_such_copy && !copy->granted) {
-      map_.withdraw(extent, answer.copy);
-    } else {
-      map_.remove(extent, answer.copy);
-    }
-    fleet_.placer.note_full(grant.donor, grant.ceiling);
+// Returns when to call again.
+Instant Grants::send(uint64_t number, Batch& batch, Outgoing& outgoing, Instant now) {
+  constexpr Duration kAskForTurnEvery = 500us;
+  const auto [donor, ceiling, despite_drain] = batch.terms;
+  const Duration patience = kPatience + 4 * fleet_.round_trip(donor);
+  const size_t most = batch.sendings.next_pages(wire::kMaxCopiesPerMessage);
+  batch.has_turn = std::min(batch.items.size(), most) >= kLongBatch;
+  if (batch.has_turn &&
+      !fleet_.repairs.begin_asking(donor, RepairThrottle::Asking::grants, now, now + patience)) {
+    batch.has_turn = false;
+    return now + kAskForTurnEvery;
   }
+  batch.is_long |= batch.has_turn;
+  if (const auto open = filling_.find(donor); open != filling_.end() && open->second == number) {
+    filling_.erase(open);
+  }
+  drop_obsolete(batch);
+  if (batch.items.empty()) {
+    end_turn(batch);
+    return kNever;
+  }
+  if (!std::ranges::is_sorted(batch.items, {}, &wire::GrantItem::copy))
+    std::ranges::sort(batch.items, {}, &wire::GrantItem::copy);
+  if (batch.sendings.count != 0) fleet_.note_unanswered(donor, batch.sendings);
+  batch.sendings.add(now);
+
+  const DonorView& view = map_.view()[donor];
+  const auto items = std::span<const wire::GrantItem>(batch.items).first(std::min(batch.items.size(), most));
+  const wire::Header header{
+      .kind = wire::Kind::grant, .count = static_cast<uint16_t>(items.size()), .id = own_part_of(number)};
+  outgoing.add(view.address, Traffic::bulk, header)
+      .put(wire::Grant{.ticket = map_.first_ticket(),
+                       .ceiling_millionths = ceiling.on(view.capacity_extents),
+                       .knows_of_drain = view.draining ? 1U : 0U,
+                       .drains_heard = fleet_.room.drains_heard_from(donor),
+                       .reserved_heard = ceiling.reserved_heard,
+                       .despite_drain = despite_drain ? 1U : 0U})
+      .put_all(items);
+  return batch.due = now + std::max(patience, batch.sendings.backoff());
+}
+
+// A parent and its child number their batches alike, but no two copies have the same name.
+void Grants::on_reply(const wire::Header& header, wire::Reader reader) {
+  const auto found = batches_.find(header.id);
+  const auto answers = reader.take<wire::GrantItem>(header.count);
+  if (found == batches_.end()) return;
+  Batch& batch = found->second;
+  const DonorIndex donor = batch.terms.donor;
+  std::vector<std::pair<wire::GrantItem, wire::Status>> answered;
+  std::vector<wire::GrantItem> rest;
+  answered.reserve(answers.size());
+  bool is_put_off = false;
+  for (auto answer = answers.begin(); const wire::GrantItem& item : batch.items) {
+    while (answer != answers.end() && answer->copy < item.copy) ++answer;
+    const bool has_answer = answer != answers.end() && answer->copy == item.copy;
+    if (has_answer && answer->status != wire::Status::drain_unheard) {
+      answered.emplace_back(item, answer->status);
+    } else {
+      is_put_off |= has_answer;
+      rest.push_back(item);
+    }
+  }
+  if ((answered.empty() && !is_put_off) || !map_.donors().is_current(donor, header)) return;
+
+  end_turn(batch);
+  batch.items = std::move(rest);
+  batch.sendings = {};
+  batch.put_off |= is_put_off;
+  if (is_put_off) fleet_.watch.ask_for_news(donor);
+  if (!is_put_off) batch.due = due_ = {};
+  for (const auto& [item, status] : answered) enter_answer(batch, item, status);
+  if (batch.items.empty()) batches_.erase(found);
+}
+
+void Grants::enter_answer(const Batch& batch, const wire::GrantItem& asked, wire::Status status) {
+  const DonorIndex donor = batch.terms.donor;
+  if (!confirming_.empty()) confirming_.erase({donor, asked.copy});
+  const Copy* copy = map_.find(asked.tag, asked.copy);
+  if (copy == nullptr || copy->donor() != donor) return;
+  if (status == wire::Status::ok) {
+    map_.set_granted(asked.tag, asked.copy, asked.clone_of != 0);
+    advanced_ |= batch.put_off || batch.is_long;
+    return;
+  }
+  if (status == wire::Status::no_such_copy && !copy->granted) {
+    map_.withdraw(asked.tag, asked.copy);
+  } else {
+    map_.remove(asked.tag, asked.copy);
+  }
+  fleet_.placer.note_full(donor, batch.terms.ceiling);
 }
 
 }  // namespace farfence::host

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 
 #include "host/fleet/balance.h"
@@ -23,8 +26,10 @@ class Grants {
   channel::Refusal add_spare_copy(Extent extent, const Copies& partners, Ceiling ceiling, Instant now);
   channel::Refusal add_moved_copy(Extent extent, const Copies& partners, const Move& move, Instant now);
   void add_copy_on(Extent extent, DonorIndex donor, Ceiling ceiling);
-  // Adds a copy that starts as a snapshot of another process's copy, on the same donor.
-  void add_clone(Extent extent, const Copy& original, Ceiling ceiling);
+  // Gives the first of some extents without copies the same donors as the leader, if those have ample room.
+  void add_like(Extent leader, std::span<const Extent> extents, Ceiling ceiling);
+  // Adds a copy beside each of the parent's that is complete and up, which starts as a snapshot of that.
+  void add_clones(std::span<const Extent> extents, const ExtentMap& parent, Ceiling ceiling);
   // Asks again for a copy that was granted. That is all the audit that an unwritten extent needs.
   void confirm(Extent extent, const Copy& copy, Ceiling ceiling);
 
@@ -32,29 +37,47 @@ class Grants {
   Instant send(Outgoing& outgoing, Instant now);
   void hold_back(bool held) { held_back_ = held; }
   void on_reply(const wire::Header& header, wire::Reader reader);
-  [[nodiscard]] bool idle() const { return pending_.empty(); }
-  [[nodiscard]] size_t pending() const { return pending_.size(); }
-  // Whether, since the last call, a donor that needed time to take the memory has granted some.
+  [[nodiscard]] bool idle() const { return batches_.empty(); }
+  [[nodiscard]] size_t pending() const;
+  // Whether, since the last call, a donor has granted many, or some that it had put off.
   bool take_news_of_progress() { return std::exchange(advanced_, false); }
 
  private:
-  struct Pending {
-    wire::GrantItem item;
+  struct Terms {
     DonorIndex donor = 0;
     Ceiling ceiling;
+    bool despite_drain = false;
+
+    [[nodiscard]] auto key() const {
+      return std::tuple(donor, ceiling.millionths, ceiling.largest_size, ceiling.reserved_heard, despite_drain);
+    }
+  };
+  // What one message asks for.
+  struct Batch {
+    Terms terms;
+    std::vector<wire::GrantItem> items;  // In the order of their names, once it has been sent.
     Instant due{};
     Sendings sendings;
+    bool has_turn = false;  // See RepairThrottle.
+    bool is_long = false;
     bool put_off = false;
-    bool despite_drain = false;
   };
 
-  void ask(Extent extent, CopyRef copy, Ceiling ceiling, const Copy& original = {});
+  void ask(const Terms& terms, wire::GrantItem item);
+  [[nodiscard]] bool is_obsolete(DonorIndex donor, const wire::GrantItem& item) const;
+  void drop_obsolete(Batch& batch);
+  void end_turn(Batch& batch);
+  Instant send(uint64_t number, Batch& batch, Outgoing& outgoing, Instant now);
+  void enter_answer(const Batch& batch, const wire::GrantItem& asked, wire::Status status);
 
   ExtentMap& map_;
   Fleet& fleet_;
-  std::map<wire::CopyId, Pending> pending_;
+  std::map<uint64_t, Batch> batches_;                  // By number.
+  absl::flat_hash_map<DonorIndex, uint64_t> filling_;  // Those that have yet to be sent, and may grow.
+  absl::flat_hash_set<std::pair<DonorIndex, wire::CopyId>> confirming_;
+  uint64_t last_batch_ = 0;
   Instant due_ = kNever;
-  wire::CopyId next_ = 0;  // To look at. Zero between passes.
+  Instant next_review_{};
   bool held_back_ = false;
   bool advanced_ = false;
 };

@@ -2,6 +2,7 @@
 
 #include "base/fd.h"
 #include "host/replicas/grants.h"
+#include "host/state/table_room.h"
 
 namespace farfence::host {
 
@@ -17,7 +18,15 @@ struct Replicas {
   // For a process that has ended. A daemon that merely stops must leave the copies alone.
   void release_all() {
     map.restore_all();
-    while (!map.open_extents().empty()) map.close(*map.open_extents().begin());
+    map.close_between(0, kArenaExtents);
+  }
+
+  // For extents that are about to be opened, after which the process will have so many. False if `state-dir`
+  // lacks the room.
+  [[nodiscard]] bool back(std::span<const Extent> ascending, size_t extents) {
+    table_room.claim(extents);
+    return table_room.suffices() && back_entries(record, ascending) &&
+           (extents > kManyExtents || back_versions(record, ascending));
   }
 
   // Gives `state-dir` back the versions of those extents in the range that are not open.
@@ -36,6 +45,7 @@ struct Replicas {
   Mapping mapping;
   Fd file;  // The record's.
   PartitionRecord& record;
+  TableRoom table_room{file.get()};
   ExtentMap map;
   Grants grants;
 };

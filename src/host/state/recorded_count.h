@@ -12,9 +12,10 @@ class RecordedCount {
   explicit RecordedCount(std::atomic<uint64_t>& recorded) : recorded_(recorded) {}
 
   [[nodiscard]] uint64_t last() const { return std::max<uint64_t>(given_, recorded_); }
-  uint64_t next() {
+  // The first of so many in a row.
+  uint64_t next(uint64_t count = 1) {
     raise(given_, recorded_);
-    const uint64_t number = ++given_;
+    const uint64_t number = given_.fetch_add(count) + 1;
     mend_record();
     return number;
   }

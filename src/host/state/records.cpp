@@ -7,6 +7,19 @@
 #include "base/mapping.h"
 
 namespace farfence::host {
+namespace {
+
+bool all_runs_of(std::span<const Extent> ascending, const std::predicate<Extent, Extent> auto& succeeds) {
+  while (!ascending.empty()) {
+    const Extent first = ascending.front();
+    Extent end = first;
+    for (; !ascending.empty() && ascending.front() == end; ascending = ascending.subspan(1)) ++end;
+    if (!succeeds(first, end)) return false;
+  }
+  return true;
+}
+
+}  // namespace
 
 bool names_unknown_donor(const PartitionRecord& record, const HostRecord& host) {
   for (Extent extent = 0; extent < kArenaExtents; ++extent) {
@@ -18,21 +31,20 @@ bool names_unknown_donor(const PartitionRecord& record, const HostRecord& host) 
   return false;
 }
 
-bool back_extents(PartitionRecord& record, std::span<const Extent> ascending) {
-  while (!ascending.empty()) {
-    const Extent first = ascending.front();
-    Extent end = first;
-    for (; !ascending.empty() && ascending.front() == end; ascending = ascending.subspan(1)) ++end;
+bool back_entries(PartitionRecord& record, std::span<const Extent> ascending) {
+  return all_runs_of(ascending, [&](Extent first, Extent end) {
     const size_t first_group = first / kGroupExtents;
     const size_t groups = ((end - 1) / kGroupExtents) + 1 - first_group;
-    const auto entries =
-        std::span(record.extents).subspan(first_group * kGroupExtents, groups * kGroupExtents);
-    const auto versions =
-        std::span(record.versions).subspan(first_page_of(first), first_page_of(end - first));
-    if (!back_memory(std::as_writable_bytes(entries)) || !back_memory(std::as_writable_bytes(versions)))
-      return false;
-  }
-  return true;
+    const auto entries = std::span(record.extents).subspan(first_group * kGroupExtents, groups * kGroupExtents);
+    return back_memory(std::as_writable_bytes(entries));
+  });
+}
+
+bool back_versions(PartitionRecord& record, std::span<const Extent> ascending) {
+  return all_runs_of(ascending, [&](Extent first, Extent end) {
+    const auto versions = std::span(record.versions).subspan(first_page_of(first), first_page_of(end - first));
+    return back_memory(std::as_writable_bytes(versions));
+  });
 }
 
 void unmap_versions(PartitionRecord& record, std::span<const Extent> ascending) {

@@ -116,7 +116,7 @@ struct ClientRecord {
 inline constexpr size_t kGroupExtents = 64;
 
 // Its file is sparse, and may lie on a full tmpfs. So an extent's entry and versions are touched, even to
-// read them, only after back_extents.
+// read them, only once they are backed. The versions of an extent that is `written` always are.
 struct PartitionRecord {
   ClientRecord client;
   // As the host's, but only while the process lives.
@@ -150,11 +150,14 @@ struct PartitionRecord {
 };
 
 bool names_unknown_donor(const PartitionRecord& record, const HostRecord& host);
-// False if the file system is full.
-[[nodiscard]] bool back_extents(PartitionRecord& record, std::span<const Extent> ascending);
-// A daemon that dies must unmap its records before the next can start, which takes a second for every 4 TiB.
-// So this follows when many extents are backed at once. It changes no contents.
+inline constexpr size_t kRecordBytesOfExtent = sizeof(ExtentRecord) + (kExtentPages * sizeof(wire::Version));
+// A process with no more has all its versions backed from the start. See TableRoom for the others.
 inline constexpr size_t kManyExtents = 256;
+// These two are false if the file system is full.
+[[nodiscard]] bool back_entries(PartitionRecord& record, std::span<const Extent> ascending);
+[[nodiscard]] bool back_versions(PartitionRecord& record, std::span<const Extent> ascending);
+// A daemon that dies must unmap its records, which takes a second for every 4 TiB. So this follows when many
+// extents' versions are copied at once. It changes no contents.
 void unmap_versions(PartitionRecord& record, std::span<const Extent> ascending);
 // For extents whose versions are all zero. `file` is the record's.
 void unback_extents(int file, Extent first, Extent end);

@@ -23,7 +23,7 @@ constexpr size_t kTableBytes = size_t{1} << 30;  // Enough addresses for one pro
 // More would only wait for each other in the kernel.
 size_t restoring_threads() { return std::min(usable_cores(), 4U); }
 
-// A move to another file system makes holes of the parts that back_extents gave memory, and are still zero.
+// A move to another file system makes holes of the parts that were backed, and are still zero.
 bool fill_holes(const RecordFile& stored) {
   const PartitionRecord& record = *stored.mapping.as<PartitionRecord>();
   const auto fill = [&](auto part) {
@@ -31,11 +31,15 @@ bool fill_holes(const RecordFile& stored) {
     return fallocate(stored.file.get(), 0, start, static_cast<off_t>(part.size_bytes())) == 0;
   };
   if (!fill(stored.mapping.bytes().first(offsetof(PartitionRecord, extents)))) return false;
+  size_t committed = 0;
+  const auto needs_versions = [&](const ExtentRecord& extent) {
+    return extent.committed && (++committed <= kManyExtents || extent.written);
+  };
   for (Extent group = 0; group < kArenaExtents; group += kGroupExtents) {
     if (!record.groups_used[group / kGroupExtents]) continue;
     if (!fill(std::span(record.extents).subspan(group, kGroupExtents))) return false;
     for (Extent first = group, end = group; first < group + kGroupExtents; first = ++end) {
-      while (end < group + kGroupExtents && record.extents[end].committed) ++end;
+      while (end < group + kGroupExtents && needs_versions(record.extents[end])) ++end;
       if (end != first &&
           !fill(std::span(record.versions).subspan(first_page_of(first), first_page_of(end - first))))
         return false;

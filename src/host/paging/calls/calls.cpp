@@ -196,7 +196,7 @@ Calls::Verdict Calls::commit(Call& call, Instant now) {
 
 Calls::Verdict Calls::unback(Call& call) {
   const size_t end = call.backed;
-  while (call.backed != 0 && budget_.spend()) --call.backed;
+  call.backed -= budget_.spend_on_range(call.backed);
   if (call.backed != end)
     context_.replicas.unback_closed(call.missing[call.backed], call.missing[end - 1] + 1);
   return call.backed == 0 ? call.refusal : std::nullopt;
@@ -215,11 +215,10 @@ Calls::Verdict Calls::try_commit(Call& call, Instant now) {
       return refuse(call, Refusal::limit, allowed.error());
   }
   const size_t first = call.backed;
-  while (call.backed != missing.size() && budget_.spend()) ++call.backed;
+  call.backed += budget_.spend_on_range(missing.size() - first);
   const auto some = std::span(missing).subspan(first, call.backed - first);
-  if (!back_extents(context_.replicas.record, some))
+  if (!some.empty() && !context_.replicas.back(some, context_.map.tally().count_committed() + missing.size()))
     return refuse(call, Refusal::host, Charge::kNoRoomForState);
-  if (missing.size() >= kManyExtents) unmap_versions(context_.replicas.record, some);
   if (call.backed != missing.size()) return std::nullopt;
   if (!commitment_)
     commitment_.emplace(context_.map, context_.replicas.grants, context_.fleet, missing, charge_.claim());
@@ -250,8 +249,9 @@ PageRange Calls::next_slice(const Call& call) const {
   const Extent end = extent_after(call.pages);
   for (Extent at = extent_of(first); (at = context_.next_occupied(at, end)) < end; ++at) {
     const PageTable& table = context_.table;
-    if (!budget.spend((table.written(at) ? Budget::kForVersions : 1) + (table.frames_in(at) / kFramesInUnit)))
-      return {first, first_page_of(at) - first};
+    const int units = (table.written(at) ? Budget::kForVersions : int{table.holds_any(at)}) +
+                      (table.frames_in(at) / kFramesInUnit);
+    if (!(units != 0 ? budget.spend(units) : budget.spend_in_range())) return {first, first_page_of(at) - first};
   }
   return {first, call.pages.end() - first};
 }
@@ -312,12 +312,8 @@ bool Calls::forget(Page page) {
 }
 
 void Calls::release(PageRange pages) {
-  const auto& open = context_.map.open_extents();
   const Extent first = extent_of(pages.first + kExtentPages - 1);
-  for (auto at = open.lower_bound(first); at != open.end() && *at < extent_of(pages.end());
-       at = open.lower_bound(first)) {
-    context_.map.close(*at);
-  }
+  context_.map.close_between(first, extent_of(pages.end()));
   context_.replicas.unback_closed(first, extent_of(pages.end()));
   room_.forget(first, extent_of(pages.end()));
   context_.table.count_change();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "host/replicas/alike.h"
 #include "host/replicas/commitment.h"
 
 namespace farfence::host {
@@ -30,6 +31,11 @@ bool RepairWait::has_enough(const ExtentMap& map, Extent extent) const {
         map.copies(extent), [&](const Copy& copy) { return copy.*state && map.view()[copy.donor()].up(); });
   };
   return any_up_is(&Copy::complete) && !any_up_is(&Copy::doubted);  // An audit is worth its wait.
+}
+
+bool RepairWait::has_enough(const ExtentMap& map, std::span<const Extent> extents) const {
+  Alike has(map, [&](Extent extent) { return has_enough(map, extent); });
+  return map.tally().all_are_whole() || std::ranges::all_of(extents, std::ref(has));
 }
 
 bool RepairWait::do_without_thirds(Instant now) {
@@ -94,7 +100,8 @@ bool RepairWait::hasten_repair() {
   if (std::ranges::any_of(hastened(), [&](Extent extent) { return was_repaired(extent); })) standstill_.end();
   const auto done = std::ranges::remove_if(hastened(), safe);
   unsafe_.erase(done.begin(), done.end());
-  if (unsafe_.empty()) std::ranges::remove_copy_if(map_.open_extents(), std::back_inserter(unsafe_), safe);
+  if (unsafe_.empty() && !map_.tally().all_are_whole())
+    std::ranges::remove_copy_if(map_.open_extents(), std::back_inserter(unsafe_), safe);
   were_complete_.clear();
   for (const Extent extent : hastened()) {
     map_.note_waiter(extent, Waiter::read);

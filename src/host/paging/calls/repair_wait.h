@@ -24,6 +24,7 @@ class RepairWait {
   std::optional<channel::Refusal> step(Instant now);
   // Of copies, in the parent's map or the child's.
   [[nodiscard]] bool has_enough(const ExtentMap& map, Extent extent) const;
+  [[nodiscard]] bool has_enough(const ExtentMap& map, std::span<const Extent> extents) const;
   [[nodiscard]] bool has_enough(const ExtentTotals& totals) const {
     if (one_will_do_) return totals.sourceless == 0;
     return totals.single_copy == 0 && (totals.missing_third == 0 || !needs_thirds_);

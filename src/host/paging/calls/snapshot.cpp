@@ -122,21 +122,30 @@ bool Snapshot::clones_hold_up_a_drain() {
   });
 }
 
-std::vector<Extent> Snapshot::walk_on(Budget& budget, int cost_of_each) {
+std::vector<Extent> Snapshot::walk_on(Budget& budget) {
   const auto& open = context_.map.open_extents();
   std::vector<Extent> extents;
   auto at = open.lower_bound(next_);
-  for (; at != open.end() && budget.spend(cost_of_each); ++at) extents.push_back(*at);
+  const auto can_afford = [&](Extent extent) {
+    const bool has_versions = context_.table.written(extent) || open.size() <= kManyExtents;
+    return stage_ == ForkStage::copying && has_versions ? budget.spend(Budget::kForVersions)
+                                                        : budget.spend_in_range();
+  };
+  for (; at != open.end() && can_afford(*at); ++at) extents.push_back(*at);
   next_ = at != open.end() ? *at : 0;
   return extents;
 }
 
 bool Snapshot::copy_versions(Budget& budget) {
   PartitionRecord& record = child_.replicas->record;
-  const std::vector<Extent> extents = walk_on(budget, Budget::kForVersions);
-  if (!back_extents(record, extents)) return false;
+  const std::vector<Extent> extents = walk_on(budget);
+  const size_t count = context_.map.open_extents().size();
+  std::vector<Extent> written;
+  std::ranges::copy_if(extents, std::back_inserter(written),
+                       [&](Extent extent) { return context_.table.written(extent); });
+  if (!child_.replicas->back(extents, count) || !back_versions(record, written)) return false;
   for (const Extent extent : extents) context_.table.copy_versions(extent, record);
-  if (context_.map.open_extents().size() >= kManyExtents) unmap_versions(record, extents);
+  if (count > kManyExtents) unmap_versions(record, written);
   return true;
 }
 
@@ -152,40 +161,31 @@ std::optional<Refusal> Snapshot::clone(Outgoing& outgoing, Budget& budget, Insta
   if (!grants.idle()) return await_clones(now);
   if (count != 0 && clones.tally().totals().committed == 0 && !claim_.leaves_room_for_repair())
     return on_clones_missing(now);
-  for (const Extent extent : walk_on(budget, 1)) {
-    if (!repair_wait_.has_enough(context_.map, extent)) return start_again(now);
-    if (!repair_wait_.has_enough(clones, extent)) return on_clones_missing(now);
-    clones.commit(extent);
-  }
+  const std::vector<Extent> extents = walk_on(budget);
+  if (!repair_wait_.has_enough(context_.map, extents)) return start_again(now);
+  if (!repair_wait_.has_enough(clones, extents)) return on_clones_missing(now);
+  clones.commit(extents);
   claim_.resize(count - clones.tally().count_committed());  // The others count as the run's own now.
   return budget.ran_out() ? std::nullopt : std::optional(Refusal::none);
 }
 
 // The clones count as complete only if the originals are, by a view no older than the child's.
 bool Snapshot::ask_for_clones(Budget& budget) {
-  const Ceiling ceiling = claim_.ceiling();
-  const std::vector<Extent> extents = walk_on(budget, 1);
-  for (const Extent extent : extents) ask_for_clones(extent, ceiling);
-  context_.map.refresh();
-  return std::ranges::all_of(extents, [&](Extent extent) {
+  Replicas& child = *child_.replicas;
+  const std::vector<Extent> extents = walk_on(budget);
+  for (const Extent extent : extents) child.map.open(extent);
+  child.map.groups().inherit(extents, context_.map.groups());
+  child.grants.add_clones(extents, context_.map, claim_.ceiling());
+  const bool has_changed = context_.map.refresh();
+  if (!repair_wait_.has_enough(context_.map, extents)) return false;
+  return !has_changed || std::ranges::all_of(extents, [&](Extent extent) {
     const Copies originals = context_.map.copies(extent);
     const auto is_good = [&](const Copy& clone) {
       const auto* original = std::ranges::find(originals, clone.donor(), &Copy::donor);
       return original != originals.end() && original->complete;
     };
-    return repair_wait_.has_enough(context_.map, extent) &&
-           std::ranges::all_of(child_.replicas->map.copies(extent), is_good);
+    return std::ranges::all_of(child.map.copies(extent), is_good);
   });
-}
-
-void Snapshot::ask_for_clones(Extent extent, Ceiling ceiling) {
-  Replicas& child = *child_.replicas;
-  child.map.open(extent);
-  child.map.groups().inherit(extent, context_.map.groups());
-  for (const Copy& copy : context_.map.copies(extent)) {
-    if (copy.complete && context_.map.view()[copy.donor()].up())
-      child.grants.add_clone(extent, copy, ceiling);
-  }
 }
 
 std::optional<Refusal> Snapshot::await_clones(Instant now) {

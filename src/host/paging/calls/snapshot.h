@@ -41,11 +41,10 @@ class Snapshot {
 
  private:
   // The next extents of the present stage's walk, which has ended unless the budget has run out.
-  std::vector<Extent> walk_on(Budget& budget, int cost_of_each);
+  std::vector<Extent> walk_on(Budget& budget);
   [[nodiscard]] bool copy_versions(Budget& budget);
   std::optional<channel::Refusal> clone(Outgoing& outgoing, Budget& budget, Instant now);
   [[nodiscard]] bool ask_for_clones(Budget& budget);
-  void ask_for_clones(Extent extent, Ceiling ceiling);
   std::optional<channel::Refusal> await_clones(Instant now);
   std::optional<channel::Refusal> on_clones_missing(Instant now);
   void start_cloning();

@@ -119,6 +119,10 @@ Copies Outbox::unsent(uint32_t index, Targets& known) {
     free_frame(index);
     return {};
   }
+  if (slot.version == 0 && !context_.table.prepare_version(slot.page)) {
+    set_stage(index, Slot::Stage::blocked);
+    return {};
+  }
   return settle(index, known);
 }
 

@@ -9,6 +9,7 @@ using channel::Refusal;
 
 void Charge::review() {
   const uint64_t extents = context_.map.tally().count_committed() + expected_;
+  if (extents != charged_) context_.replicas.table_room.claim(extents);
   add(static_cast<int64_t>(extents - std::exchange(charged_, extents)));
   context_.channel.statistics.committed_pages = context_.map.tally().count_committed() * kExtentPages;
 }
