@@ -146,7 +146,8 @@ bool Commitment::choose_groups(Instant now) {
 std::optional<Refusal> Commitment::place_missing(Budget& budget, Instant now) {
   const Ceiling ceiling = claim_.ceiling();
   if (opened_ == 0 && !choose_groups(now)) return std::nullopt;
-  if (passed_ == 0 && !first_pass_ && !grants_.idle() && now < next_pass_) return std::nullopt;
+  const bool only_waits = !first_pass_ && !grants_.idle() && now < next_pass_;
+  if (passed_ == 0 && only_waits && std::ranges::none_of(map_.view(), &DonorView::late)) return std::nullopt;
   if (passed_ == 0) all_granted_ = true;
   enum class Stage : uint8_t { unplaced, asked_for, granted };
   const auto stage_of = [&](Extent extent) {

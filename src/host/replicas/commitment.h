@@ -32,7 +32,7 @@ class Commitment {
   // follow those in turn. So neighbours still have different donors.
   static constexpr size_t kLeaders = 16;
   static constexpr size_t kLongestBlock = 1024;
-  static constexpr Duration kBetweenLongPasses = 20ms;
+  static constexpr Duration kBetweenLongPasses = 250ms;
 
   // After a refusal. Whether there is now less to ask for.
   bool do_without_third(bool has_waited);

@@ -106,13 +106,8 @@ void Grants::ask(const Terms& terms, wire::GrantItem item) {
     batch = batches_.emplace_hint(batches_.end(), number = ++last_batch_, Batch{.terms = terms});
   }
   batch->second.items.push_back(item);
+  ++pending_;
   due_ = {};
-}
-
-size_t Grants::pending() const {
-  size_t count = 0;
-  for (const auto& [number, batch] : batches_) count += batch.items.size();
-  return count;
 }
 
 // A stray on another donor can have the name of a copy that was asked for here.
@@ -122,7 +117,7 @@ bool Grants::is_obsolete(DonorIndex donor, const wire::GrantItem& item) const {
 }
 
 void Grants::drop_obsolete(Batch& batch) {
-  std::erase_if(batch.items, [&](const wire::GrantItem& item) {
+  pending_ -= std::erase_if(batch.items, [&](const wire::GrantItem& item) {
     if (!is_obsolete(batch.terms.donor, item)) return false;
     confirming_.erase({batch.terms.donor, item.copy});
     return true;
@@ -151,7 +146,7 @@ Instant Grants::send(Outgoing& outgoing, Instant now) {
 
 // Returns when to call again.
 Instant Grants::send(uint64_t number, Batch& batch, Outgoing& outgoing, Instant now) {
-  constexpr Duration kAskForTurnEvery = 500us;
+  constexpr Duration kAskForTurnEvery = 1ms;
   const auto [donor, ceiling, despite_drain] = batch.terms;
   const Duration patience = kPatience + 4 * fleet_.round_trip(donor);
   const size_t most = batch.sendings.next_pages(wire::kMaxCopiesPerMessage);
@@ -214,6 +209,7 @@ void Grants::on_reply(const wire::Header& header, wire::Reader reader) {
   if ((answered.empty() && !is_put_off) || !map_.donors().is_current(donor, header)) return;
 
   end_turn(batch);
+  pending_ -= answered.size();
   batch.items = std::move(rest);
   batch.sendings = {};
   batch.put_off |= is_put_off;

@@ -38,7 +38,7 @@ class Grants {
   void hold_back(bool held) { held_back_ = held; }
   void on_reply(const wire::Header& header, wire::Reader reader);
   [[nodiscard]] bool idle() const { return batches_.empty(); }
-  [[nodiscard]] size_t pending() const;
+  [[nodiscard]] size_t pending() const { return pending_; }
   // Whether, since the last call, a donor has granted many, or some that it had put off.
   bool take_news_of_progress() { return std::exchange(advanced_, false); }
 
@@ -75,6 +75,7 @@ class Grants {
   std::map<uint64_t, Batch> batches_;                  // By number.
   absl::flat_hash_map<DonorIndex, uint64_t> filling_;  // Those that have yet to be sent, and may grow.
   absl::flat_hash_set<std::pair<DonorIndex, wire::CopyId>> confirming_;
+  size_t pending_ = 0;
   uint64_t last_batch_ = 0;
   Instant due_ = kNever;
   Instant next_review_{};
