@@ -103,9 +103,9 @@ uint32_t Catalog::slots_for_records(uint32_t least) const {
 
 Catalog::Copy& Catalog::enter(Owner& owner, wire::CopyId id, Copy copy) {
   ++room_taken_;
-  owner.by_ticket.emplace(copy.ticket, id);
+  owner.by_ticket.emplace_hint(owner.by_ticket.end(), copy.ticket, id);
   if (wire::is_rescue(id)) ++owner.rescues_entered;
-  return owner.copies[id] = std::move(copy);
+  return owner.copies.emplace_hint(owner.copies.end(), id, std::move(copy))->second;
 }
 
 const Catalog::Owner* Catalog::find(const CallerId& id) const {
@@ -183,14 +183,17 @@ bool Catalog::add_copy(const CopyKey& key, uint64_t ticket, std::shared_ptr<Body
     add_records(std::min(copy_count() + layout::kSlotRecords, most));
   const auto slot = free_copy_slots_.take();
   if (!slot) return false;
-  enter(owners_.at(key.owner), key.copy, {.slot = *slot, .ticket = ticket});
-  set_body(key, std::move(body), read_only);
+  set_body(key, enter(owners_.at(key.owner), key.copy, {.slot = *slot, .ticket = ticket}), std::move(body),
+           read_only);
   return true;
 }
 
-// The record lets go of the old body before the pool can hand that out again.
 void Catalog::set_body(const CopyKey& key, std::shared_ptr<Body> body, bool read_only) {
-  Copy& copy = owners_.at(key.owner).copies.at(key.copy);
+  set_body(key, owners_.at(key.owner).copies.at(key.copy), std::move(body), read_only);
+}
+
+// The record lets go of the old body before the pool can hand that out again.
+void Catalog::set_body(const CopyKey& key, Copy& copy, std::shared_ptr<Body> body, bool read_only) {
   write_record(key, copy, body ? body->tenancy() : layout::Tenancy(), read_only);
   attach(copy, std::move(body), read_only);
 }

@@ -37,6 +37,12 @@ class Catalog {
     absl::btree_map<wire::CopyId, Copy> copies;
     absl::btree_set<std::pair<uint64_t, wire::CopyId>> by_ticket;
     uint64_t rescues_entered = 0;
+
+    // Names rise, so most new ones need no search.
+    [[nodiscard]] const Copy* find(wire::CopyId id) const {
+      const auto found = copies.empty() || id > copies.rbegin()->first ? copies.end() : copies.find(id);
+      return found == copies.end() ? nullptr : &found->second;
+    }
   };
 
   // Keeps the intact records, and erases the rest.
@@ -80,6 +86,7 @@ class Catalog {
   Copy& enter(Owner& owner, wire::CopyId id, Copy copy);
   void drop_copies_beyond_room();
   void add_records(uint32_t end);
+  void set_body(const CopyKey& key, Copy& copy, std::shared_ptr<Body> body, bool read_only);
   void attach(Copy& copy, std::shared_ptr<Body> body, bool read_only);
   void detach(Copy& copy);
   void write_record(const CopyKey& key, const Copy& copy, layout::Tenancy tenancy, bool read_only);

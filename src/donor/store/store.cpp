@@ -150,40 +150,67 @@ void Store::grant(const CallerId& owner, const wire::Grant& grant, std::span<wir
         return item.clone_of != 0 || item.sharing == wire::Sharing::part;
       });
   const uint32_t allowed = open ? capacity_extents() * ceiling / wire::kFullCeiling : 0;
-  for (wire::GrantItem& item : items)
-    item.status = grant_one(owner, wire::ticket_of(grant.ticket, item.tag), item, allowed);
+  while (!items.empty()) {
+    const wire::CopyId original = items.front().clone_of;
+    const bool has_pages = original != 0 && binding_of({owner, original}).body;
+    if (has_pages) items.front().status = grant_clone(owner, grant.ticket, items.front(), allowed);
+    items = items.subspan(has_pages ? 1 : grant_empty(owner, grant.ticket, items, allowed));
+  }
 }
 
-Status Store::grant_one(const CallerId& owner, uint64_t ticket, const wire::GrantItem& item, uint32_t limit) {
+// Grants the first few, up to one whose original has pages. Returns how many. Reads wait meanwhile.
+size_t Store::grant_empty(const CallerId& owner, uint64_t first_ticket, std::span<wire::GrantItem> items,
+                          uint32_t limit) {
+  constexpr size_t kMostAtOnce = 16;
+  const std::lock_guard lock(catalog_mutex_);
+  size_t count = 0;
+  for (wire::GrantItem& item : items.first(std::min(items.size(), kMostAtOnce))) {
+    const std::optional<Status> status = try_grant(owner, first_ticket, item, nullptr, limit);
+    if (!status) break;
+    item.status = *status;
+    ++count;
+  }
+  return count;
+}
+
+Status Store::grant_clone(const CallerId& owner, uint64_t first_ticket, const wire::GrantItem& item,
+                          uint32_t limit) {
+  while (true) {
+    const std::shared_ptr<Body> body = binding_of({owner, item.clone_of}).body;
+    const auto no_writers = body ? std::unique_lock(body->writers) : std::unique_lock<std::shared_mutex>();
+    const std::lock_guard lock(catalog_mutex_);
+    if (const std::optional<Status> status = try_grant(owner, first_ticket, item, body, limit)) return *status;
+  }
+}
+
+// With the catalog locked, and the body's writers. Nothing if the original has another body than that.
+std::optional<Status> Store::try_grant(const CallerId& owner, uint64_t first_ticket,
+                                       const wire::GrantItem& item, const std::shared_ptr<Body>& body,
+                                       uint32_t limit) {
   if (item.copy == 0) return Status::malformed;
   const CopyKey key{owner, item.copy};
   if (item.sharing == wire::Sharing::part) {
-    const std::lock_guard lock(catalog_mutex_);
     if (const auto* copy = catalog_.find(key))
       copy->parted_after = std::max(copy->parted_after, item.clone_of);
     return part(key, limit);
   }
-  const CopyKey original_key{owner, item.clone_of};
-  while (true) {
-    const std::shared_ptr<Body> body = item.clone_of == 0 ? nullptr : binding_of(original_key).body;
-    const auto no_writers = body ? std::unique_lock(body->writers) : std::unique_lock<std::shared_mutex>();
-    const std::lock_guard lock(catalog_mutex_);
-    if (catalog_.find(owner) == nullptr) return Status::not_joined;
-    // Another extent's pages would swallow every write of a lower version.
-    if (const auto* held = catalog_.find(key))
-      return held->ticket == ticket ? Status::ok : Status::no_such_copy;
-    if (item.clone_of != 0) {
-      const auto* original = catalog_.find(original_key);
-      if (original == nullptr || item.copy <= original->parted_after) return Status::no_such_copy;
-      if (original->body != body) continue;
-    }
-    // Once a drain has emptied it, it may be switched off at any moment.
-    if (draining() && catalog_.room_taken() == 0) return Status::no_room;
-    const bool read_only = body && item.sharing == wire::Sharing::share;
-    if (!read_only && catalog_.room_taken() >= limit) return Status::no_room;
-    if (read_only) catalog_.set_body(original_key, body, read_only);
-    return catalog_.add_copy(key, ticket, body, read_only) ? Status::ok : Status::no_room;
+  const Catalog::Owner* const known = catalog_.find(owner);
+  if (known == nullptr) return Status::not_joined;
+  const uint64_t ticket = wire::ticket_of(first_ticket, item.tag);
+  // Another extent's pages would swallow every write of a lower version.
+  if (const auto* held = known->find(item.copy))
+    return held->ticket == ticket ? Status::ok : Status::no_such_copy;
+  if (item.clone_of != 0) {
+    const auto* original = known->find(item.clone_of);
+    if (original == nullptr || item.copy <= original->parted_after) return Status::no_such_copy;
+    if (original->body != body) return std::nullopt;
   }
+  // Once a drain has emptied it, it may be switched off at any moment.
+  if (draining() && catalog_.room_taken() == 0) return Status::no_room;
+  const bool read_only = body && item.sharing == wire::Sharing::share;
+  if (!read_only && catalog_.room_taken() >= limit) return Status::no_room;
+  if (read_only) catalog_.set_body({owner, item.clone_of}, body, read_only);
+  return catalog_.add_copy(key, ticket, body, read_only) ? Status::ok : Status::no_room;
 }
 
 // With the catalog locked.

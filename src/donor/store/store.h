@@ -145,7 +145,13 @@ class Store {
 
   Store(Medium& medium, const Options& options);
 
-  wire::Status grant_one(const CallerId& owner, uint64_t ticket, const wire::GrantItem& item, uint32_t limit);
+  size_t grant_empty(const CallerId& owner, uint64_t first_ticket, std::span<wire::GrantItem> items,
+                     uint32_t limit);
+  wire::Status grant_clone(const CallerId& owner, uint64_t first_ticket, const wire::GrantItem& item,
+                           uint32_t limit);
+  std::optional<wire::Status> try_grant(const CallerId& owner, uint64_t first_ticket,
+                                        const wire::GrantItem& item, const std::shared_ptr<Body>& body,
+                                        uint32_t limit);
   wire::Status part(const CopyKey& key, uint32_t limit);
   [[nodiscard]] Binding binding_of(const CopyKey& key) const;
   [[nodiscard]] std::vector<wire::Holding> with_digests(const CallerId& owner,

@@ -1,5 +1,7 @@
 #include "host/replicas/agenda.h"
 
+#include "base/first_touch.h"
+
 namespace farfence::host {
 
 Agenda::Agenda() = default;
@@ -7,6 +9,7 @@ Agenda::~Agenda() = default;
 
 void Agenda::add_changed(Extent extent) {
   Notes& noted = notes(extent);
+  touch_for_writing(noted);
   if (noted.waiters != 0) {
     changed_.push_front(extent);
   } else if (!noted.changed) {

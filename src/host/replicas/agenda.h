@@ -5,7 +5,6 @@
 #include <deque>
 #include <optional>
 
-#include "base/first_touch.h"
 #include "base/mapping.h"
 #include "host/replicas/copy.h"
 
@@ -17,7 +16,6 @@ class Agenda {
   Agenda();
   ~Agenda();
 
-  void prepare(Extent extent) { touch_for_writing(notes(extent)); }
   void add_changed(Extent extent);
   // Those that somebody waits for come first.
   std::optional<Extent> take_changed();

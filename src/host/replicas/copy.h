@@ -28,6 +28,7 @@ struct Copy {
   bool unchecked;         // It is complete by its labels. Its donor has yet to read its pages.
   bool all_unread;
   Forgery forgery;
+  uint32_t setbacks;  // See ExtentMap::setbacks.
 
   [[nodiscard]] DonorIndex donor() const { return ref.donor; }
   [[nodiscard]] wire::CopyId id() const { return ref.id; }

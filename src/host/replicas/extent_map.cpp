@@ -26,6 +26,7 @@ Copies all_but(Copies copies, wire::CopyId id) {
 struct ExtentMap::Sets {
   ProcessGroups groups;
   absl::btree_set<Extent> open;
+  absl::btree_set<Extent> making_do;
   std::multimap<Extent, CopyRef> spares;
   std::map<CopyOfExtent, PageSet> unread;  // Of copies that have some, but not all.
 };
@@ -91,13 +92,13 @@ bool ExtentMap::needs_nothing(Extent extent) const {
   const auto stays = [&](const Copy& copy) {
     return copy.checked() && view()[copy.donor()].sound() && view()[copy.donor()].keeps_copies();
   };
-  return settled(extent) && std::ranges::all_of(copies(extent), stays) && !states()[extent].makes_do &&
+  return settled(extent) && std::ranges::all_of(copies(extent), stays) && !sets_->making_do.contains(extent) &&
          !sets_->spares.contains(extent);
 }
 
 uint64_t ExtentMap::likeness(Extent extent) const {
   const State& state = states()[extent];
-  if (donors_.has_walks() || state.makes_do || sets_->spares.contains(extent)) return 0;
+  if (donors_.has_walks() || sets_->making_do.contains(extent) || sets_->spares.contains(extent)) return 0;
   uint64_t likeness = committed(extent) ? 3 : 2;
   for (const Copy& copy : state.copies) {
     if (copy.doubted || copy.unchecked || copy.forgery != Forgery::none) return 0;
@@ -282,7 +283,6 @@ void ExtentMap::open(Extent extent) {
 
 void ExtentMap::prepare(Extent extent) {
   touch_for_writing(states()[extent]);
-  agenda_.prepare(extent);
   tally_.prepare(extent);
 }
 
@@ -320,6 +320,7 @@ void ExtentMap::close(std::span<const Extent> extents) {
     agenda_.forget(extent);
     for (const Copy& spare : spares(extent)) released.push_back(spare.ref);
     sets_->spares.erase(extent);
+    sets_->making_do.erase(extent);
     sets_->open.erase(extent);
   }
   ++revision_;
@@ -374,12 +375,13 @@ Copies ExtentMap::copies_up(Extent extent) const {
 size_t ExtentMap::domains_for_write(Extent extent) const {
   const size_t usual =
       committed(extent) ? std::clamp(donors_.domains_up(), kLeastCopies, wanted()) : wanted();
-  return states()[extent].makes_do ? kLeastCopies : usual;
+  return sets_->making_do.contains(extent) ? kLeastCopies : usual;
 }
 
 void ExtentMap::make_do(Extent extent, bool makes_do) {
+  if (!makes_do) return void(sets_->making_do.erase(extent));
   const size_t before = domains_for_write(extent);
-  states()[extent].makes_do = makes_do;
+  sets_->making_do.insert(extent);
   if (domains_for_write(extent) < before) ++revision_;
 }
 
@@ -435,7 +437,7 @@ void ExtentMap::enter(Extent extent, const Copy& copy) {
   const size_t slot = slot_of(extent, 0);
   record_.extents[extent].copies.at(slot).store(copy.ref, std::memory_order_release);
   states()[extent].copies[slot] = copy;
-  states()[extent].setbacks[slot] = copy.granted ? next_setback() : 0;  // A spare may have been here before.
+  states()[extent].copies[slot].setbacks = copy.granted ? next_setback() : 0;  // A spare may have been here before.
 }
 
 void ExtentMap::add(std::span<const Extent> extents, CopyRef first, bool unchecked) {
@@ -474,7 +476,7 @@ void ExtentMap::set_granted(Extent extent, wire::CopyId id, bool cloned) {
   Copy& copy = states()[extent].copies.at(slot_of(extent, id));
   copy.granted = true;
   // A clone is as good as its original, unless the donor has had a setback since it was asked for.
-  copy.complete = !record_.extents[extent].written || (cloned && setbacks(extent, id) == 0);
+  copy.complete = !record_.extents[extent].written || (cloned && copy.setbacks == 0);
   copy.dispensable &= !copy.complete && !cloned;
   copy.unfilled &= !copy.complete;
   copy.unchecked &= copy.complete;
@@ -493,7 +495,7 @@ void ExtentMap::set_complete(Extent extent, wire::CopyId id, bool complete) {
     copy.unfilled = false;
   } else {
     copy.unchecked = false;
-    states()[extent].setbacks[slot] = next_setback();
+    states()[extent].copies[slot].setbacks = next_setback();
   }
   rely_on_all(extent);
   note_change(extent);
@@ -521,7 +523,7 @@ void ExtentMap::note_write(Page page, const Copies& targets) {
         copy.dispensable = donors_.domains_of(all_but(targets, copy.id())) >= domains_for_write(extent);
       continue;
     }
-    state.setbacks[slot] = next_setback();
+    copy.setbacks = next_setback();
     note_unread(extent, copy.id(), PageSet().set(page % kExtentPages));  // It will have to pull that.
     if (!copy.complete && !copy.doubted) continue;
     copy.complete = copy.doubted = copy.unchecked = false;
@@ -567,7 +569,7 @@ void ExtentMap::judge_forgery(Extent extent, wire::CopyId id, bool unmended) {
 }
 
 uint64_t ExtentMap::setbacks(Extent extent, wire::CopyId id) const {
-  return states()[extent].setbacks.at(slot_of(extent, id));
+  return states()[extent].copies.at(slot_of(extent, id)).setbacks;
 }
 
 void ExtentMap::note_waiter(Extent extent, Waiter waiter) {

@@ -140,8 +140,6 @@ class ExtentMap {
  private:
   struct State {
     std::array<Copy, kMaxCopies> copies;
-    std::array<uint32_t, kMaxCopies> setbacks;
-    bool makes_do;
   };
   struct Sets;
 
