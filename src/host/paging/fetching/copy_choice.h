@@ -26,6 +26,8 @@ inline const Copy* copy_to_ask_again(const Copies& order, DonorIndex donor, Inst
   for (size_t left = order.size(); left != 0; --left) {
     const Copy& copy = copy_after(order, donor);
     donor = copy.donor();
+    // It may just have denied the page. Such repeats would keep the read from ever being overdue.
+    if (left == 1 && !copy.complete && order[0].complete && !is_overdue) break;
     if (is_overdue && fleet.has_overtaken(donor, last_asked)) return &copy;
     if (fleet.may_read_again(donor, is_overdue ? Repeat::overdue : Repeat::timely, now)) return &copy;
   }
