@@ -13,8 +13,10 @@ import pytest
 
 from containers.test_recorded import boxed_recorder
 from engines import Runc
+from hosts.test_large_processes import start_large
 from local_cluster import MiB, execute, read_unless_gone, wait_until
 from record import PATIENCE
+from runs import ask, next_line, tell
 from test_mixed_changes import Fleet, change_keys_and_delete_files
 from test_mixed_faults import hinder
 
@@ -24,6 +26,7 @@ UNEQUAL = {"donors": 5, "donor_mib": [4096, 2048, 2048, 1024, 512], "domains": l
 FLEETS = {
     "plain": {},
     "roomy": {"donor_mib": 4 * DONOR_MIB},
+    "large": {"donor_mib": 64 << 10, "unbacked": True, "large_gib": 4},
     "slow_links": {"link": "500Mbit", "latency": "300us"},
     "small_packets": {"mtu": 1500},
     "unequal_donors": {**UNEQUAL, "watch_room": True},
@@ -100,7 +103,10 @@ def test_soak(make_rig, seed, fleet):
     options = {"donors": 4, "donor_mib": DONOR_MIB, "hosts": 2, "polling_cores": 2, **FLEETS[fleet]}
     execute(["ip", "link", "set", "lo", "mtu", options.pop("mtu", 65536)])
     room_mib, watch_room = options.pop("room_mib", None), options.pop("watch_room", False)
+    large_gib = options.pop("large_gib", None)
     rig = make_rig(**options)
+    large = large_gib and start_large(rig)
+    assert not large or ask(large, f"map {large_gib}, write") == "ok"
     if watch_room:
         rig.watch_room()
     working = start_recorders(rig)
@@ -121,11 +127,14 @@ def test_soak(make_rig, seed, fleet):
         queued = rig.start(["true"], host=rig.donors.index(victim) % 2, reserve_room="8M", wait_for_room="10min")
         rig.start_node(victim, empty=True)
         for _ in range(8):
+            if large:
+                tell(large, f"map {large_gib}, fork, unmap")
             end = disturb(rig, dice, working)
             time.sleep(dice.uniform(0, 0.3) if dice.random() < 0.95 else 4)  # Now and then past the grace period.
             if dice.random() < 0.5:
                 rig.restart(dice.choice(rig.alive()))
             end()
+            assert not large or next_line(large) == "ok"
         for recorder in working:
             recorder.await_progress()
             await_whole_affinities(recorder)

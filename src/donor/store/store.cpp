@@ -96,7 +96,7 @@ void Store::set_draining(bool draining) {
   draining_ = draining;
 }
 
-void Store::write_in_headers(uint64_t layout::Header::* word, uint64_t value) {
+void Store::write_in_headers(uint64_t layout::Header::*word, uint64_t value) {
   const std::lock_guard no_mending(catalog_mutex_);
   tables_.write_in_headers(word, value);
 }
@@ -179,7 +179,8 @@ Status Store::grant_clone(const CallerId& owner, uint64_t first_ticket, const wi
     const std::shared_ptr<Body> body = binding_of({owner, item.clone_of}).body;
     const auto no_writers = body ? std::unique_lock(body->writers) : std::unique_lock<std::shared_mutex>();
     const std::lock_guard lock(catalog_mutex_);
-    if (const std::optional<Status> status = try_grant(owner, first_ticket, item, body, limit)) return *status;
+    if (const std::optional<Status> status = try_grant(owner, first_ticket, item, body, limit))
+      return *status;
   }
 }
 

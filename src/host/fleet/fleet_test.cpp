@@ -462,6 +462,52 @@ TEST_F(FleetTest, ADonorThatReturnsIsAuditedWithoutWaitingForItsReplacement) {
   EXPECT_TRUE(run_until([&] { return absent.syncs != 0; }, 300ms));
 }
 
+TEST_F(FleetTest, ALongRangeIsSpreadOverAllDonorsAndAskedForInFewMessages) {
+  constexpr Extent kExtents = 20'000;
+  for (FakeDonor& donor : donors_) donor.capacity = 4 * kExtents;
+  run_for(1s);
+  const int requests = donors_[0].requests;
+  Commitment commitment = commit(kExtents);
+  ASSERT_EQ(verdict_within(commitment, 1s), channel::Refusal::none);
+  EXPECT_LT(donors_[0].requests - requests, 30);
+  EXPECT_TRUE(replicas_.map.tally().all_are_whole());
+  EXPECT_EQ(replicas_.map.tally().recount(), fleet_.sums());
+  EXPECT_FALSE(replicas_.map.has_changed());
+  std::map<DonorIndex, int> in_first_part;
+  for (Extent extent = 0; extent < 64; ++extent) {
+    for (const Copy& copy : replicas_.map.copies(extent)) ++in_first_part[copy.donor()];
+  }
+  EXPECT_EQ(in_first_part.size(), 3);
+  replicas_.release_all();
+  EXPECT_EQ(fleet_.sums(), ExtentSums{});
+  EXPECT_TRUE(std::ranges::none_of(fleet_.view(), &DonorView::committed_extents));
+}
+
+TEST_F(FleetTest, ALongRangeGoesAroundADonorThatDiesOrLosesItsGrants) {
+  constexpr Extent kExtents = 5'000;
+  for (FakeDonor& donor : donors_) donor.capacity = 4 * kExtents;
+  for (const bool dies : {false, true}) {
+    donors_[0].loses_grants = false;
+    run_for(60s);
+    donors_[0].alive = !dies;
+    donors_[0].loses_grants = !dies;
+    Commitment commitment = commit(kExtents);
+    ASSERT_EQ(verdict_within(commitment, 3s), channel::Refusal::none);
+    EXPECT_TRUE(run_until([&] { return replicas_.map.tally().all_are_whole(); }, 100ms));
+    replicas_.release_all();
+  }
+}
+
+TEST_F(FleetTest, ALongRangeMayTakeTheLastOfTheRoomButNoMore) {
+  for (FakeDonor& donor : donors_) donor.capacity = 6'000;
+  run_for(1s);
+  Commitment too_much = commit(6'001);
+  EXPECT_EQ(verdict_within(too_much, 10s), channel::Refusal::capacity);
+  EXPECT_TRUE(replicas_.map.open_extents().empty());
+  Commitment nearly_all = commit(5'995);
+  EXPECT_EQ(verdict_within(nearly_all, 10s), channel::Refusal::none);
+}
+
 // A job that was counted twice would never be given back, and no balancing would start again.
 TEST_F(FleetTest, AMoveOfAnExtentThatIsQueuedForRepairCountsOnce) {
   constexpr Extent kExtents = 8000;

@@ -86,6 +86,7 @@ class PageTable {
   [[nodiscard]] bool prepare_version(Page page);
   // Whether that has happened since the last call.
   bool take_lack_of_room() { return std::exchange(lacked_room_, false); }
+  [[nodiscard]] bool has_lacked_room() const { return lacked_room_; }
   void set_version(Page page, wire::Version version);
   // After any change to the record without which the process could not be served.
   void count_change();

@@ -6,8 +6,8 @@
 
 namespace farfence::host {
 
-// How much of a walk one step may do, since faults wait meanwhile. A unit is what it costs to place one extent
-// by itself, which is a few microseconds.
+// How much of a walk one step may do, since faults wait meanwhile. A unit is what it costs to place one
+// extent by itself, which is a few microseconds.
 class Budget {
  public:
   static constexpr int kUsual = 128;

@@ -92,8 +92,8 @@ bool ExtentMap::needs_nothing(Extent extent) const {
   const auto stays = [&](const Copy& copy) {
     return copy.checked() && view()[copy.donor()].sound() && view()[copy.donor()].keeps_copies();
   };
-  return settled(extent) && std::ranges::all_of(copies(extent), stays) && !sets_->making_do.contains(extent) &&
-         !sets_->spares.contains(extent);
+  return settled(extent) && std::ranges::all_of(copies(extent), stays) &&
+         !sets_->making_do.contains(extent) && !sets_->spares.contains(extent);
 }
 
 uint64_t ExtentMap::likeness(Extent extent) const {
@@ -437,7 +437,8 @@ void ExtentMap::enter(Extent extent, const Copy& copy) {
   const size_t slot = slot_of(extent, 0);
   record_.extents[extent].copies.at(slot).store(copy.ref, std::memory_order_release);
   states()[extent].copies[slot] = copy;
-  states()[extent].copies[slot].setbacks = copy.granted ? next_setback() : 0;  // A spare may have been here before.
+  states()[extent].copies[slot].setbacks =
+      copy.granted ? next_setback() : 0;  // A spare may have been here before.
 }
 
 void ExtentMap::add(std::span<const Extent> extents, CopyRef first, bool unchecked) {

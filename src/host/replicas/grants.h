@@ -49,7 +49,8 @@ class Grants {
     bool despite_drain = false;
 
     [[nodiscard]] auto key() const {
-      return std::tuple(donor, ceiling.millionths, ceiling.largest_size, ceiling.reserved_heard, despite_drain);
+      return std::tuple(donor, ceiling.millionths, ceiling.largest_size, ceiling.reserved_heard,
+                        despite_drain);
     }
   };
   // What one message asks for.

@@ -35,14 +35,16 @@ bool back_entries(PartitionRecord& record, std::span<const Extent> ascending) {
   return all_runs_of(ascending, [&](Extent first, Extent end) {
     const size_t first_group = first / kGroupExtents;
     const size_t groups = ((end - 1) / kGroupExtents) + 1 - first_group;
-    const auto entries = std::span(record.extents).subspan(first_group * kGroupExtents, groups * kGroupExtents);
+    const auto entries =
+        std::span(record.extents).subspan(first_group * kGroupExtents, groups * kGroupExtents);
     return back_memory(std::as_writable_bytes(entries));
   });
 }
 
 bool back_versions(PartitionRecord& record, std::span<const Extent> ascending) {
   return all_runs_of(ascending, [&](Extent first, Extent end) {
-    const auto versions = std::span(record.versions).subspan(first_page_of(first), first_page_of(end - first));
+    const auto versions =
+        std::span(record.versions).subspan(first_page_of(first), first_page_of(end - first));
     return back_memory(std::as_writable_bytes(versions));
   });
 }
@@ -58,7 +60,7 @@ void unmap_versions(PartitionRecord& record, std::span<const Extent> ascending) 
 bool has_filled_holes(int file, size_t extents) {
   const size_t needed =
       offsetof(PartitionRecord, versions) + (extents * kExtentPages * sizeof(wire::Version));
-  struct stat status{};
+  struct stat status {};
   return fstat(file, &status) == 0 && static_cast<size_t>(status.st_blocks) * S_BLKSIZE > needed;
 }
 

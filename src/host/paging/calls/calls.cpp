@@ -251,7 +251,8 @@ PageRange Calls::next_slice(const Call& call) const {
     const PageTable& table = context_.table;
     const int units = (table.written(at) ? Budget::kForVersions : int{table.holds_any(at)}) +
                       (table.frames_in(at) / kFramesInUnit);
-    if (!(units != 0 ? budget.spend(units) : budget.spend_in_range())) return {first, first_page_of(at) - first};
+    if (!(units != 0 ? budget.spend(units) : budget.spend_in_range()))
+      return {first, first_page_of(at) - first};
   }
   return {first, call.pages.end() - first};
 }

@@ -160,7 +160,8 @@ std::optional<Refusal> WriteRoom::ask(Instant now) {
   if (!commitment_)
     commitment_.emplace(context_.map, context_.replicas.grants, context_.fleet, asked_, charge_.claim());
   // At every step, since a call may have released them meanwhile.
-  const bool is_backed = context_.replicas.back(asked_, context_.map.tally().count_committed() + asked_.size());
+  const bool is_backed =
+      context_.replicas.back(asked_, context_.map.tally().count_committed() + asked_.size());
   return is_backed ? commitment_->step(now) : Refusal::host;
 }
 
