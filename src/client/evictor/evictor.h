@@ -51,6 +51,17 @@ class Evictor {
     return done.result;
   }
 
+  // As lseek's SEEK_DATA.
+  long next_data_in_channel(long offset) {
+    struct Seek {
+      void operator()() { offset = sys(SYS_lseek, file, offset, SEEK_DATA); }
+
+      int file;
+      long offset;
+    };
+    return have_done(Seek{ready_.channel, offset}).offset;
+  }
+
   // Returns once the thread has no privilege that this identity lacks. Without one, the thread is left to
   // find it in /proc.
   void follow(std::optional<Identity> programs) {

@@ -49,9 +49,27 @@ farfence_error Commitment::back(PageRange pages) {
   // A fault that raced with the end of their last use may have left a page or poison.
   regions_.for_each(pages, [&](const Region& region) {
     const bool unused = !region.usage.backed && !region.usage.is_foreign();
-    if (unused && !host_.evictor.channel().used.all(false, region.pages)) clear(region.pages);
+    if (unused && has_used_page(region.pages)) clear(region.pages);
   });
   return FARFENCE_OK;
+}
+
+// A read of the bits would give the channel memory for all of them, so a long range's holes are passed over.
+bool Commitment::has_used_page(PageRange pages) const {
+  constexpr uint32_t kPagesForPageOfBits = kPageBytes * 8;
+  const channel::PageBits& used = host_.evictor.channel().used;
+  if (pages.count <= 8 * kPagesForPageOfBits) return !used.all(false, pages);
+  constexpr long kStart = offsetof(channel::Channel, used);
+  for (Page page = pages.first; page < pages.end();) {
+    const long data = host_.evictor.next_data_in_channel(kStart + (page / 8));
+    if (data == -ENXIO || data >= kStart + (pages.end() / 8) + 1) return false;
+    if (data < 0) return !used.all(false, pages);
+    page = std::min(std::max<Page>(page, (data - kStart) * 8), pages.end());
+    const Page end = std::min(page - (page % kPagesForPageOfBits) + kPagesForPageOfBits, pages.end());
+    if (!used.all(false, {page, end - page})) return true;
+    page = end;
+  }
+  return false;
 }
 
 farfence_error Commitment::take_room(PageRange pages) {

@@ -50,6 +50,7 @@ class Commitment {
   }
   [[nodiscard]] uint32_t count_committed(Extents extents) const;
   [[nodiscard]] channel::ExtentBits& on_touch() const { return host_.evictor.channel().on_touch; }
+  [[nodiscard]] bool has_used_page(PageRange pages) const;
   [[nodiscard]] bool needed(Extent extent) const;
   void set_committed(Extents extents, bool committed);
   void insist(channel::Call call, PageRange pages);

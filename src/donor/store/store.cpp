@@ -96,7 +96,7 @@ void Store::set_draining(bool draining) {
   draining_ = draining;
 }
 
-void Store::write_in_headers(uint64_t layout::Header::*word, uint64_t value) {
+void Store::write_in_headers(uint64_t layout::Header::* word, uint64_t value) {
   const std::lock_guard no_mending(catalog_mutex_);
   tables_.write_in_headers(word, value);
 }

@@ -162,7 +162,7 @@ class Store {
   void copy_body(Body& from, Body& to);
   bool give_own_body(const CopyKey& key, const std::shared_ptr<Body>& old_body);
   void take_over_body(const CopyKey& key, Body& body);
-  void write_in_headers(uint64_t layout::Header::*word, uint64_t value);
+  void write_in_headers(uint64_t layout::Header::* word, uint64_t value);
   bool grow();
   bool shrink();
   [[nodiscard]] std::vector<CopyKey> copies_beyond(uint32_t end) const;

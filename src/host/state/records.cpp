@@ -60,7 +60,7 @@ void unmap_versions(PartitionRecord& record, std::span<const Extent> ascending) 
 bool has_filled_holes(int file, size_t extents) {
   const size_t needed =
       offsetof(PartitionRecord, versions) + (extents * kExtentPages * sizeof(wire::Version));
-  struct stat status {};
+  struct stat status{};
   return fstat(file, &status) == 0 && static_cast<size_t>(status.st_blocks) * S_BLKSIZE > needed;
 }
 

@@ -29,7 +29,7 @@ class TableRoom {
 
   // For all the host's claims.
   [[nodiscard]] bool suffices() const {
-    struct statfs space {};
+    struct statfs space{};
     if (owed_by_host == 0 || fstatfs(file_, &space) != 0) return true;
     const bool has_no_limit = space.f_blocks == 0;
     return has_no_limit || std::cmp_greater_equal(space.f_bavail * space.f_bsize, owed_by_host.load());

@@ -58,6 +58,6 @@ def test_the_tables_of_a_large_process_have_their_room_in_state_dir(make_rig, tm
     assert ask(second, "map 10") == "ok"
     with filled(tmpfs):  # Somebody else takes that room.
         tell(second, ", ".join(["write"] * 16))
-        wait_until(lambda: "HOST_BLOCKED" in rig.cli("status", check=False).stdout, PATIENCE)
+        wait_until(lambda: "room in state-dir" in rig.cli("status", check=False).stdout, PATIENCE)
     assert next_line(second) == "ok"
     assert ask(second, "check") == "ok"

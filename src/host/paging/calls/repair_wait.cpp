@@ -26,7 +26,7 @@ std::optional<Refusal> RepairWait::step(Instant now) {
 bool RepairWait::has_enough(const ExtentMap& map, Extent extent) const {
   if (needs_thirds_ ? map.whole(extent) : map.safe(extent)) return true;
   if (!one_will_do_) return false;
-  const auto any_up_is = [&](bool Copy::*state) {
+  const auto any_up_is = [&](bool Copy::* state) {
     return std::ranges::any_of(
         map.copies(extent), [&](const Copy& copy) { return copy.*state && map.view()[copy.donor()].up(); });
   };

@@ -8,6 +8,8 @@ PartitionReport report_of(PartitionCore& core) {
   ExtentMap& map = core.context.map;
   if (map.refresh() || core.context.drops.pending()) core.context.surroundings.wake_for_upkeep();
   core.publish_statistics();  // The next daemon counts on from those, and must report no less.
+  const char* const frame =
+      core.context.table.has_lacked_room() ? "room in state-dir" : "a frame of the cache";
   PartitionReport report{.resident_pages = core.context.table.held(),
                          .quota_pages = core.context.frames.target(),
                          .reserved_pages = core.context.frames.reserved(),
@@ -21,7 +23,7 @@ PartitionReport report_of(PartitionCore& core) {
                          .miss_times = core.context.miss_times,
                          .write_protect_faults = core.context.write_protect_faults,
                          .longest_wait = std::min({Wait{core.room.waiting_since(), "room on the donors"},
-                                                   Wait{core.faults.waiting_since(), "a frame of the cache"},
+                                                   Wait{core.faults.waiting_since(), frame},
                                                    Wait{core.loader.waiting_since(), "a page from a donor"},
                                                    Wait{core.calls.fork_waits_since(), "a fork"}}),
                          .shortage = core.repair.shortage(),
