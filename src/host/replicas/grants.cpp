@@ -3,6 +3,7 @@
 #include "host/fleet/host_room.h"
 #include "host/fleet/placer.h"
 #include "host/fleet/process_groups.h"
+#include "host/fleet/repair_throttle.h"
 #include "host/replicas/surplus.h"
 
 namespace farfence::host {
