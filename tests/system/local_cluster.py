@@ -153,7 +153,8 @@ class Cluster:
             if program.returncode is None or process_state(program.pid) is None:
                 with contextlib.suppress(ProcessLookupError):
                     os.killpg(program.pid, signal.SIGKILL)
-            program.__exit__(None, None, None)
+            with contextlib.suppress(BrokenPipeError):  # It had not read all that it was told.
+                program.__exit__(None, None, None)
         self.cli("down", check=False)
         shutil.rmtree(self.dir, ignore_errors=True)
 

@@ -246,8 +246,13 @@ void Worker::move_patch() {
   if (event.seen != FARFENCE_OK) return;
   if (dice_.chance(0.3)) std::memset(place, 0xff, dice_.below(kBytes / 8));
   for (const uint32_t page : touched) access(page, dice_.chance(0.7));
-  FARFENCE_CHECK(mremap(patch_, kBytes, kBytes, MREMAP_MAYMOVE | MREMAP_FIXED, place) == place);
-  patch_ = static_cast<std::byte*>(place);
+  if (mremap(patch_, kBytes, kBytes, MREMAP_MAYMOVE | MREMAP_FIXED, place) == place) {
+    patch_ = static_cast<std::byte*>(place);
+  } else {  // Such a move needs room of its own.
+    FARFENCE_CHECK(errno == ENOMEM);
+    history_.add({.kind = Kind::allocate, .seen = FARFENCE_ERROR_SYSTEM});
+    release(place, kBytes);
+  }
   for (const uint32_t page : touched) {
     if (dice_.chance(0.25)) empty({page, 1});
     access(page, true);
