@@ -41,13 +41,16 @@ class Outlook {
   [[nodiscard]] bool is_measured() const;
 
  private:
+  [[nodiscard]] double seconds_per_miss() const { return missed_ != 0 ? for_misses_ / missed_ : 0; }
   // Moved to meet the counted misses at `own` frames.
   [[nodiscard]] Curve anchored(const Curve& misses, uint64_t own, std::span<const double> sizes) const;
 
   RecentMisses recent_;
-  Epoch last_;
-  double running_ = 1;  // Smoothed, as is the next.
+  double whole_ = 0;
+  double running_ = 1;  // Smoothed, as are the next three.
   double at_any_size_ = 0;
+  double for_misses_ = 0;
+  double missed_ = 0;
   uint64_t peak_frames_ = 0;
 
   // Totals.
@@ -55,6 +58,7 @@ class Outlook {
   double running_seconds_ = 0;
   double counted_ = 0;
   double at_any_size_seconds_ = 0;
+  double for_misses_seconds_ = 0;
   Curve misses_;
   Curve stall_seconds_;
 };
