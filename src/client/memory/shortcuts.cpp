@@ -73,8 +73,10 @@ uint32_t drop(channel::Channel& channel, uintptr_t arena_address, PageRange page
 
 // The pages are unmapped, not overwritten with zeros: a pipe or a device may still be reading them.
 bool discard_alone(channel::Channel& channel, uintptr_t arena_address, PageRange pages) {
+  constexpr int kMostRuns = 64;  // Each takes a system call, and so many take longer than the daemon.
+  int runs = 0;
   return all_used_runs(channel, pages, [&](PageRange run) {
-    if (channel.removals.reported) return false;
+    if (channel.removals.reported || ++runs > kMostRuns) return false;
     const auto unmap = [&](uint32_t resident) {
       const uintptr_t address = arena_address + bytes_of(run.first);
       const bool gone =
