@@ -95,10 +95,32 @@ def test_room_follows_what_is_written_through_a_restart(make_rig):
 def test_a_new_daemon_finds_the_pages_that_have_no_room(make_rig):
     """It could otherwise map one again just after the process has dropped it, and then lose track of it."""
     rig = make_rig()
-    start(rig, "allocate(32)", "memory.find(b'x') < 0", limit=None, reserve="48M")
+    program = start(rig, "allocate(32)", "memory.find(b'x', 0, 1) < 0", limit=None, reserve="48M")
+    rig.kill("donor0", "donor1")  # With no room to borrow, each page that is read takes a frame.
+    do(program, "memory.find(b'x') < 0")
     rig.restart("host0")
+    for donor in "donor0", "donor1":
+        rig.start_node(donor)
     rig.await_health()
     wait_until(lambda: rig.partitions()[0]["resident_bytes"] >= 32 * MiB, what="its pages to be counted")
+
+
+def test_what_is_only_read_keeps_neither_frames_nor_room(make_rig):
+    rig = make_rig()
+    program = start(rig, "allocate(256)", limit="4M")
+
+    def reads_without_faults():
+        before = rig.partitions()[0]["faults"]
+        do(program, "has(256, 0)")
+        return rig.partitions()[0]["faults"] - before < 1000
+
+    wait_until(reads_without_faults, PATIENCE)
+    await_held(rig, 0, INTERPRETER_MIB)
+    rig.restart("host0")
+    do(program, "fork('write(16, 2) or has(16, 2)')", "write(32, 1)", "reap()", "has(32, 1)")
+    await_held(rig, 32, 1.3 * 32 + INTERPRETER_MIB)
+    do(program, "memory.madvise(mmap.MADV_DONTNEED)", "has(64, 0)")
+    await_held(rig, 0, INTERPRETER_MIB)
 
 
 @pytest.mark.at_once

@@ -305,6 +305,7 @@ void Faults::consult_policy(const Fault& fault, Absence absence, Instant now) {
   if (fault.write && !fault.nudged && absence != Absence::remote) room_.look_ahead_of(fault.page);
   ahead_.clear();
   context_.policy.on_absent(fault.page, absence, fault.write, now, ahead_);
+  if (!fault.write && absence != Absence::remote && room_.note_read(fault.page, now)) ahead_.clear();
   context_.review_scanning();
   if (absence != Absence::fresh && !ahead_.ranges.empty()) context_.log_duty.on_read_ahead(context_.misses);
 }

@@ -7,14 +7,16 @@ namespace {
 
 constexpr uint32_t kTablePages = 512;  // One page table's, which the first of them costs anyway.
 
-// The pages around `page` that hold nothing, and are likely to be in its mapping.
-PageRange empty_run_around(const Context& context, Page page) {
+// Whether `other` holds nothing, and is likely to be in the mapping of the page that was read.
+bool is_empty_beside(const Context& context, Page read, Page other) {
   const channel::Channel& channel = context.channel;
-  const auto joins = [&, writable = channel.writable.test(page)](Page other) {
-    return context.table.state(other) == PageState::absent && context.table.version(other) == 0 &&
-           channel.writable.test(other) == writable && !channel.foreign.test(other) &&
-           !channel.holds.stop(other, /*write=*/true) && !context.discarding.contains(other);
-  };
+  return context.table.state(other) == PageState::absent && context.table.version(other) == 0 &&
+         channel.writable.test(other) == channel.writable.test(read) && !channel.foreign.test(other) &&
+         !channel.holds.stop(other, /*write=*/true) && !context.discarding.contains(other);
+}
+
+PageRange empty_run_around(const Context& context, Page page) {
+  const auto joins = [&](Page other) { return is_empty_beside(context, page, other); };
   Page first = page;
   Page end = page + 1;
   while (first % kTablePages != 0 && joins(first - 1)) --first;
@@ -80,6 +82,16 @@ bool show_zero_pages(Context& context, const Fault& fault) {
     is_shown = show(context, run).contains(page) || show(context, {page, run.end() - page}).contains(page);
   });
   return is_shown;
+}
+
+void show_zero_pages_in_extent_of(Context& context, Page read) {
+  if (context.fork != ForkStage::none) return;
+  for (Page page = first_page_of(extent_of(read)); extent_of(page) == extent_of(read); ++page) {
+    if (!is_empty_beside(context, read, page)) continue;
+    const PageRange run = empty_run_around(context, page);
+    show(context, run);
+    page = run.end() - 1;
+  }
 }
 
 bool mend_zero_page(Context& context, Page page) {

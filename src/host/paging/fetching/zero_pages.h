@@ -2,7 +2,7 @@
 // zeros. That is write-protected, and a page takes its frame when the protection is lifted.
 //
 // The kernel cannot map that page and protect it in one step. So the page map is then asked which pages are
-// still zeros, and any other counts as dirty. That is why only extents that have their room get such pages.
+// still zeros, and any other counts as dirty. So an extent must have its room meanwhile: see WriteRoom.
 #pragma once
 
 #include "host/paging/context.h"
@@ -16,6 +16,8 @@ namespace farfence::host {
 
 // Serves such a fault, and spares its empty neighbours theirs. False if the page needs a frame after all.
 [[nodiscard]] bool show_zero_pages(Context& context, const Fault& fault);
+// For a committed extent, in the daemon's turn at drops.
+void show_zero_pages_in_extent_of(Context& context, Page read);
 // For a read of a page that has its zeros already, which is nearly always an old report. False to try again.
 [[nodiscard]] bool mend_zero_page(Context& context, Page page);
 // Makes dirty those of the pages that are shown zeros and may be written, until only `spare_frames` are free.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "host/fleet/balancer.h"
+#include "host/paging/fetching/zero_pages.h"
 
 namespace farfence::host {
 namespace {
@@ -11,6 +12,7 @@ using channel::Refusal;
 
 constexpr Extent kMostAtOnce = 64;
 constexpr Extent kBehindForEachAhead = 4;
+constexpr size_t kMostBorrowed = 4;
 constexpr size_t kMostRemembered = 1024;
 constexpr Duration kRestAfterRefusal = 100ms;
 constexpr Duration kSparingFor = 1s;
@@ -82,6 +84,7 @@ bool WriteRoom::fail(const Fault& fault, Instant now) {
 
 void WriteRoom::keep(Extent first, Extent end) {
   std::erase_if(granted_ahead_, [&](Extent extent) { return extent >= first && extent < end; });
+  std::erase_if(borrowed_, [&](const auto& entry) { return entry.first >= first && entry.first < end; });
 }
 
 void WriteRoom::forget(Extent first, Extent end) {
@@ -109,6 +112,16 @@ void WriteRoom::look_ahead_of(Page page) {
   }
 }
 
+// A spinning thread's first write passes for a read, so one page is not enough.
+bool WriteRoom::note_read(Page page, Instant now) {
+  const Extent extent = extent_of(page);
+  if (!lacks_room(extent) || now < sparing_until_ || !context_.channel.ends.both_have(channel::kZeroPages))
+    return false;
+  if (context_.table.frames_in(extent) > 1 && read_.size() + borrowed_.size() < kMostBorrowed)
+    news_ |= read_.emplace(extent, page).second;
+  return true;
+}
+
 bool WriteRoom::lacks_room(Extent extent) const {
   return !context_.map.committed(extent) && context_.channel.on_touch.test(extent);
 }
@@ -124,7 +137,29 @@ Instant WriteRoom::step(Instant now) {
   }
   if (const auto verdict = busy() ? ask(now) : std::nullopt)
     end(*verdict, verdict == Refusal::host ? Charge::kNoRoomForState : charge_.cause_of(*verdict), now);
-  return !has_work() ? kNever : now + (busy() ? 1ms : 10ms);
+  if (!borrowed_.empty()) use_borrowed_room();
+  return !has_work() ? kNever : now + (!borrowed_.empty() ? 50us : busy() ? 1ms : 10ms);
+}
+
+// One extent at a time, since faults wait meanwhile. A page that is being mapped may be writable.
+void WriteRoom::use_borrowed_room() {
+  const auto [extent, read] = *borrowed_.begin();
+  const bool is_its_own = context_.table.may_have_changed(extent) || !context_.map.committed(extent);
+  if (!is_its_own) show_zero_pages_in_extent_of(context_, read);
+  if (!is_its_own && !give_back_if_unwritten(extent)) return;
+  borrowed_.erase(extent);
+}
+
+bool WriteRoom::give_back_if_unwritten(Extent extent) {
+  if (!context_.map.committed(extent) || context_.table.may_have_changed(extent)) return false;
+  for (Page page = first_page_of(extent); page < first_page_of(extent + 1); ++page) {
+    if (const PageState state = context_.table.state(page); is_in_call(state) || is_newer_here(state))
+      return false;
+  }
+  release(extent);
+  context_.table.count_change();
+  charge_.review();
+  return true;
 }
 
 void WriteRoom::begin(Instant now) {
@@ -141,6 +176,7 @@ void WriteRoom::begin(Instant now) {
 void WriteRoom::choose(Instant now) {
   if (now < sparing_until_) {
     ahead_.clear();
+    read_.clear();
     const auto first =
         std::ranges::min_element(needs_, {}, [](const auto& entry) { return entry.second.ask_at; });
     if (first != needs_.end() && first->second.ask_at <= now) asked_.push_back(first->first);
@@ -153,6 +189,13 @@ void WriteRoom::choose(Instant now) {
       asked_.push_back(ahead_.extract(ahead_.begin()).value());
   }
   std::erase_if(asked_, [&](Extent extent) { return !lacks_room(extent); });
+  std::erase_if(read_, [&](const auto& entry) {
+    return !asked_.empty() || !lacks_room(entry.first) || context_.fork != ForkStage::none;
+  });
+  for (const auto& [extent, page] : read_) {
+    context_.table.forget_changes(extent);
+    asked_.push_back(extent);
+  }
   std::ranges::sort(asked_);
 }
 
@@ -169,8 +212,11 @@ void WriteRoom::end(Refusal verdict, const std::string& cause, Instant now) {
   commitment_.reset();
   for (const Extent extent : asked_) {
     if (verdict == Refusal::none) given_up_.erase(extent);
+    auto read = read_.extract(extent);
     if (verdict != Refusal::none || !context_.channel.on_touch.test(extent)) {
       release(extent);
+    } else if (read && !needs_.contains(extent)) {
+      borrowed_.insert(std::move(read));
     } else if (!needs_.contains(extent)) {
       context_.table.forget_changes(extent);
       granted_ahead_.push_back(extent);
@@ -218,6 +264,7 @@ void WriteRoom::note_refusal(Extent extent, Need& need, Instant now) {
 
 bool WriteRoom::give_back_unused() {
   bool any = false;
+  for (const auto& [extent, read] : std::exchange(borrowed_, {})) any |= give_back_if_unwritten(extent);
   for (const Extent extent : std::exchange(granted_ahead_, {})) {
     if (!context_.map.committed(extent) || context_.table.holds_any(extent) ||
         context_.table.may_have_changed(extent))

@@ -10,6 +10,9 @@ namespace farfence::host {
 // Gets room for the extents that are marked `on_touch`: when a write waits for one, and a little ahead of a
 // program that fills memory in order. Until then their pages are mapped only write-protected.
 //
+// An extent that is only read borrows room for a moment, in which it is shown the kernel's zeros. No read
+// waits for that: it takes a frame meanwhile, or if there is no room.
+//
 // One request is with the donors at a time, and none beside a commit call or a fork.
 class WriteRoom {
  public:
@@ -30,16 +33,20 @@ class WriteRoom {
   [[nodiscard]] bool fail(const Fault& fault, Instant now);
   // For a write to a page that held nothing.
   void look_ahead_of(Page page);
+  // For a read of such a page. Returns whether its neighbours will get zeros, and so need no filling.
+  bool note_read(Page page, Instant now);
   // A commit call counts on the room that its extents have, so none may be given back.
   void keep(Extent first, Extent end);
-  // Of the room that was granted ahead of writes. Returns whether there was any.
+  // Of the room that was granted ahead of writes, or borrowed. Returns whether there was any.
   bool give_back_unused();
   // These extents have been released.
   void forget(Extent first, Extent end);
 
   // Whether `begin` has something new to ask for.
   bool take_news() { return std::exchange(news_, false); }
-  [[nodiscard]] bool has_work() const { return busy() || !needs_.empty() || !ahead_.empty() || signalled_; }
+  [[nodiscard]] bool has_work() const {
+    return busy() || !needs_.empty() || !ahead_.empty() || !read_.empty() || !borrowed_.empty() || signalled_;
+  }
   [[nodiscard]] bool busy() const { return !asked_.empty(); }
   // These two need the gate closed. `step` returns when to call both again.
   Instant step(Instant now);
@@ -73,6 +80,8 @@ class WriteRoom {
   std::optional<channel::Refusal> ask(Instant now);
   void end(channel::Refusal verdict, const std::string& cause, Instant now);
   void note_refusal(Extent extent, Need& need, Instant now);
+  void use_borrowed_room();
+  bool give_back_if_unwritten(Extent extent);
   void release(Extent extent);
 
   Context& context_;
@@ -83,6 +92,8 @@ class WriteRoom {
   std::map<Extent, bool> given_up_;   // A write has failed there, and whether it had waited out an outage.
   absl::btree_set<Extent> ahead_;     // To be asked for.
   std::deque<Extent> granted_ahead_;  // Lately.
+  std::map<Extent, Page> read_;       // To borrow room for, each with a page that was read.
+  std::map<Extent, Page> borrowed_;
   std::vector<Extent> asked_;
   Instant asked_at_{};
   std::optional<Commitment> commitment_;
