@@ -132,7 +132,7 @@ Results run_large(Setup setup, const LargeProcesses& large) {
 
   Results results{.seed = setup.seed};
   if (wanted("calls")) results.figures = time_large_calls(DividedCluster(setup.cluster), large);
-  if (wanted("in-order") || wanted("killed") || wanted("hung")) {
+  if (wanted("steady") || wanted("in-order") || wanted("killed") || wanted("hung")) {
     show_progress(fmt::format("starting {} services of {}", large.count, format_size(large.bytes)));
     const DividedCluster cluster(setup.cluster);
     Jobs jobs(cluster, setup.seed);

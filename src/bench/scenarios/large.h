@@ -5,7 +5,7 @@
 
 namespace farfence::bench {
 
-inline constexpr std::array<const char*, 4> kLargeParts = {"calls", "in-order", "killed", "hung"};
+inline constexpr std::array<const char*, 5> kLargeParts = {"calls", "steady", "in-order", "killed", "hung"};
 
 struct LargeProcesses {
   unsigned count = 48;
