@@ -69,7 +69,7 @@ bool ExtentMap::enter_recorded(Extent extent) {
     if (stored.written && ((stored.suspect_copies >> slot & 1) != 0 || view()[copy.donor].forged))
       suspect_forgery(extent, copy.id);
   }
-  confirm_if_unwritten(extent);
+  confirm_if_unchanged(extent);
   return true;
 }
 
@@ -78,9 +78,9 @@ void ExtentMap::note_committed(std::span<const Extent> extents) {
   Alike is_at_rest(*this, [&](Extent extent) { return needs_nothing(extent); });
   for (const Extent extent : extents) {
     if (is_at_rest(extent)) {
-      record_.extents[extent].checked_under.store(circumstances(extent), std::memory_order_relaxed);
+      set_checked_under(extent, circumstances(extent));
     } else {
-      record_if_checked(extent);
+      record_check(extent);
       agenda_.add_changed(extent);
     }
     publish_best(extent);
@@ -188,7 +188,7 @@ void ExtentMap::catch_up(Extent extent, const FleetView& before) {
       note_change(extent);
     }
   }
-  if (!settled(extent) && confirm_if_unwritten(extent)) note_change(extent);
+  if (!settled(extent) && confirm_if_unchanged(extent)) note_change(extent);
   for (const Copy& spare : spares(extent)) {
     if (view()[spare.donor()].health != before[spare.donor()].health) note_change(extent);
   }
@@ -196,14 +196,12 @@ void ExtentMap::catch_up(Extent extent, const FleetView& before) {
 
 void ExtentMap::doubt(Extent extent, wire::CopyId id) {
   Copy& copy = states()[extent].copies.at(slot_of(extent, id));
-  const bool missed_nothing = copy.complete || copy.doubted;
-  set_complete(extent, id, false);
-  copy.doubted = missed_nothing && written(extent);
+  set_incomplete(extent, copy, (copy.complete || copy.doubted) && written(extent));
 }
 
 // Zero unless every copy is granted, and its donor has been heard.
 uint32_t ExtentMap::circumstances(Extent extent) const {
-  uint64_t hash = 0;
+  uint64_t hash = record_.checks_voided.load(std::memory_order_relaxed);
   for (const Copy& copy : states()[extent].copies) {
     if (copy.id() == 0) continue;
     const uint64_t generation = view()[copy.donor()].generation;
@@ -218,18 +216,30 @@ bool ExtentMap::is_as_when_checked(Extent extent) const {
   return recorded != 0 && recorded == circumstances(extent);
 }
 
-// Its copies have nothing to lack, so no donor need be asked.
-bool ExtentMap::confirm_if_unwritten(Extent extent) {
-  if (written(extent) || !is_as_when_checked(extent)) return false;
-  for (Copy& copy : states()[extent].copies) copy.complete = copy.granted;
+// Its copies have lost nothing and missed nothing, so no donor need be asked.
+bool ExtentMap::confirm_if_unchanged(Extent extent) {
+  if (!is_as_when_checked(extent)) return false;
+  for (Copy& copy : states()[extent].copies) {
+    copy.complete = copy.granted;
+    copy.doubted = false;
+  }
   return true;
 }
 
-void ExtentMap::record_if_checked(Extent extent) {
+// A copy that is only in doubt leaves the record as it is, since its donor's generation decides that.
+void ExtentMap::record_check(Extent extent) {
   if (!committed(extent)) return;
   const auto counts = [&](const Copy& copy) { return copy.id() == 0 || judged(extent, copy).checked(); };
-  if (std::ranges::all_of(states()[extent].copies, counts) && !is_as_when_checked(extent))
-    record_.extents[extent].checked_under.store(circumstances(extent), std::memory_order_relaxed);
+  const auto may_lack_pages = [&](const Copy& copy) {
+    return copy.id() != 0 && !copy.checked() && !copy.doubted && written(extent);
+  };
+  const auto& copies = states()[extent].copies;
+  if (std::ranges::all_of(copies, counts)) set_checked_under(extent, circumstances(extent));
+  if (std::ranges::any_of(copies, may_lack_pages)) set_checked_under(extent, 0);
+}
+
+void ExtentMap::set_checked_under(Extent extent, uint32_t hash) {
+  record_.extents[extent].checked_under.store(hash, std::memory_order_release);
 }
 
 void ExtentMap::take_strays(const std::vector<Stray>& strays) {
@@ -435,6 +445,7 @@ size_t ExtentMap::complete_domains(Extent extent) const {
 void ExtentMap::enter(Extent extent, const Copy& copy) {
   FARFENCE_CHECK(is_restored());
   const size_t slot = slot_of(extent, 0);
+  set_checked_under(extent, 0);  // It may be a spare that was here when they were checked.
   record_.extents[extent].copies.at(slot).store(copy.ref, std::memory_order_release);
   states()[extent].copies[slot] = copy;
   states()[extent].copies[slot].setbacks =
@@ -487,17 +498,19 @@ void ExtentMap::set_granted(Extent extent, wire::CopyId id, bool cloned) {
 }
 
 void ExtentMap::set_complete(Extent extent, wire::CopyId id, bool complete) {
-  const size_t slot = slot_of(extent, id);
-  Copy& copy = states()[extent].copies.at(slot);
-  copy.complete = complete;
-  copy.doubted = false;
-  if (complete) {
-    copy.failed_pulls = 0;
-    copy.unfilled = false;
-  } else {
-    copy.unchecked = false;
-    states()[extent].copies[slot].setbacks = next_setback();
-  }
+  Copy& copy = states()[extent].copies.at(slot_of(extent, id));
+  if (!complete) return set_incomplete(extent, copy, /*doubted=*/false);
+  copy.complete = true;
+  copy.doubted = copy.unfilled = false;
+  copy.failed_pulls = 0;
+  rely_on_all(extent);
+  note_change(extent);
+}
+
+void ExtentMap::set_incomplete(Extent extent, Copy& copy, bool doubted) {
+  copy.complete = copy.unchecked = false;
+  copy.doubted = doubted;
+  copy.setbacks = next_setback();
   rely_on_all(extent);
   note_change(extent);
 }
@@ -505,7 +518,7 @@ void ExtentMap::set_complete(Extent extent, wire::CopyId id, bool complete) {
 void ExtentMap::set_audited(Extent extent, wire::CopyId id, wire::Depth depth) {
   Copy& copy = states()[extent].copies.at(slot_of(extent, id));
   if (std::exchange(copy.unfilled, false) && view()[copy.donor()].forged) return suspect_forgery(extent, id);
-  copy.unchecked = depth == wire::Depth::labels && !(copy.doubted && is_as_when_checked(extent));
+  copy.unchecked = depth == wire::Depth::labels;
   set_complete(extent, id, true);
 }
 
@@ -526,6 +539,7 @@ void ExtentMap::note_write(Page page, const Copies& targets) {
     }
     copy.setbacks = next_setback();
     note_unread(extent, copy.id(), PageSet().set(page % kExtentPages));  // It will have to pull that.
+    set_checked_under(extent, 0);
     if (!copy.complete && !copy.doubted) continue;
     copy.complete = copy.doubted = copy.unchecked = false;
     note_change(extent);
@@ -580,7 +594,7 @@ void ExtentMap::note_waiter(Extent extent, Waiter waiter) {
 }
 
 void ExtentMap::note_change(Extent extent) {
-  record_if_checked(extent);
+  record_check(extent);
   agenda_.add_changed(extent);
   tally_.review(extent);
   publish_best(extent);

@@ -30,7 +30,7 @@ class ExtentMap {
   ExtentMap(const ExtentMap&) = delete;
   ~ExtentMap();
 
-  // These take over the copies in the record, of which none is complete until it has been audited. Until then
+  // These take over the copies in the record, which are complete only if it vouches for them. Until then
   // an extent passes for closed. No copy may be added before all are restored.
   void restore(Extent extent);
   void restore_before(Extent end);
@@ -156,10 +156,12 @@ class ExtentMap {
   [[nodiscard]] int penalty_for_reading(const Copy& copy) const;
   [[nodiscard]] uint32_t circumstances(Extent extent) const;
   [[nodiscard]] bool is_as_when_checked(Extent extent) const;
-  bool confirm_if_unwritten(Extent extent);
-  void record_if_checked(Extent extent);
+  bool confirm_if_unchanged(Extent extent);
+  void record_check(Extent extent);
+  void set_checked_under(Extent extent, uint32_t hash);
   void publish_best(Extent extent);
   void doubt(Extent extent, wire::CopyId id);
+  void set_incomplete(Extent extent, Copy& copy, bool doubted);
   void take_strays(const std::vector<Stray>& strays);
   void enter(Extent extent, const Copy& copy);
   uint32_t next_setback() { return last_setback_ = std::max(last_setback_ + 1, 1U); }

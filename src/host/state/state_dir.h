@@ -54,7 +54,7 @@ class StateDir {
   [[nodiscard]] std::string channel_prefix() const { return succession_.channel_prefix; }
   [[nodiscard]] const Remains& remains() const { return remains_; }
 
-  // By anything but a daemon, such as a move or a backup, since one last examined every record.
+  // By a move, a backup or an earlier release, since a daemon last examined every record.
   [[nodiscard]] bool may_have_been_changed() const {
     return host().examined_at.load() != host().changed_at.load();
   }

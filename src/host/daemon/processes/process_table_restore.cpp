@@ -245,6 +245,7 @@ Result<> ProcessTable::take_over(Survivor& survivor, const std::function<void()>
   const ClientRecord client = survivor.partition().client;
   if (state_.may_have_been_changed() && !fill_holes(record))
     return fail_errno("state-dir cannot hold its page table");
+  if (state_.may_have_been_changed()) ++record.mapping.as<PartitionRecord>()->checks_voided;
   auto retaken = retake(evictor, client.ready);
   FARFENCE_TRY(retaken);
   auto replicas =

@@ -51,6 +51,8 @@ Extent next_in_use(const Context& context, Extent extent) {
 }
 
 void restore_copies_before(PartitionCore& core, Extent end) {
+  // A walk would otherwise never catch up, and would judge every new extent once more.
+  for (int left = 3; left != 0 && core.context.map.refresh(); --left) continue;
   core.context.map.restore_before(end);
   core.charge.review();
 }
@@ -107,10 +109,10 @@ bool recover_more_extents(PartitionCore& core) {
   PartitionCore::Lock lock(core.mutex);
   std::span<const ResidentRun> runs = *resident;
   const Extent first = extent;
+  restore_copies_before(core, end);
   for (uint64_t pages = 0; extent < end && pages < kEnoughPages; ++extent)
     pages += enter_extent(core, extent, runs);
   core.extents_to_recover = extent < end ? extent - first : std::min(2 * (end - first) + 1, kMostExtents);
-  restore_copies_before(core, extent);
   if (extent == kArenaExtents) table.expect_unrecovered(0);
   table.unrecovered.erase_before(extent);
   lock.unlock();
