@@ -27,6 +27,7 @@ class FaultSamples {
 
   // Changes with each fault.
   [[nodiscard]] uint64_t mark() const { return ring_.head(); }
+  [[nodiscard]] uint64_t count() const { return ring_.head() / sizeof(Sample); }
   [[nodiscard]] bool has_unread() const { return ring_.head() != read_to_.load(std::memory_order_relaxed); }
 
   // Only the latest matters, since the thread has got past the others. But it is given the time of the first,

@@ -23,6 +23,7 @@ constexpr Duration kIdleScarceCounter = 100ms;  // One of the few that a CPU quo
 // A thread that has a core takes its answer well within this. Moving it sooner costs more than it gains,
 // since another service's query is soon over: see journal/threads-without-a-core.md.
 constexpr Duration kLateAfter = 250us;
+constexpr uint64_t kFaultsInAdvance = 12;  // Each costs a thread that gets no answer 250 us.
 constexpr Duration kAfterFailure = 10s;
 // A nudge for a local fault is all loss, and as large as the gain on a far one.
 constexpr int kMostCredit = 16;
@@ -125,7 +126,9 @@ void Nudges::read_fault(Seat& seat, std::vector<Fault>& faults, Instant now) {
   const Instant last_used_at = seat.used_at.exchange(now);
   judge(counter, sample->address, answer, now);
   ask_for_review(now);
+  if (seat.samples.count() >= counter.faults_allowed) mute(counter);
   if (counter.muted) return;
+  if (seat.samples.count() + (kFaultsInAdvance / 2) >= counter.faults_allowed) allow_more_faults(seat);
   counter.last_core = sample->core;
   seat.late_from = now + kLateAfter;
   channel_.nudge_answer(counter.slot).store(answer, std::memory_order_release);
@@ -223,13 +226,21 @@ void Nudges::mute_all() {
   }
 }
 
-void Nudges::unmute(Counter& counter, Instant now) {
+void Nudges::unmute(Seat& seat, Instant now) {
+  Counter& counter = seat.counter;
   ask_for_review(now);
   if (!counter.muted || now < counter.muted_until || !affordable_ || is_real_time(counter.outer_tid)) return;
   counter.muted = false;
   counter.credit = std::max(counter.credit, kMostCredit / 4);
   channel_.nudge_answer(counter.slot) = 0;
-  ioctl(counter.fd.get(), PERF_EVENT_IOC_ENABLE, 0);
+  allow_more_faults(seat);
+}
+
+// That enables it too.
+void Nudges::allow_more_faults(Seat& seat) {
+  const uint64_t allowed = std::max(seat.samples.count() + kFaultsInAdvance, seat.counter.faults_allowed);
+  ioctl(seat.counter.fd.get(), PERF_EVENT_IOC_REFRESH,
+        allowed - std::exchange(seat.counter.faults_allowed, allowed));
 }
 
 void Nudges::on_sleeping_fault(int tid, Instant now) {
@@ -242,7 +253,7 @@ void Nudges::on_sleeping_fault(int tid, Instant now) {
     seat->used_at = now;
     start_polling(*seat);
     const std::lock_guard seat_lock(seat->mutex);
-    return unmute(seat->counter, now);
+    return unmute(*seat, now);
   }
   if (++uncounted_faults_ < kFaultsPerCounter || now < next_attempt_) return;
   uncounted_faults_ = 0;

@@ -26,6 +26,9 @@ namespace farfence::host {
 // A counter is *muted* whenever its thread had better sleep: no worker polls, the page is slow to come, the
 // faults are not ours, the threads outnumber the cores, or its CPU quota runs short. The thread's next report
 // to the userfaultfd turns it on again.
+//
+// It also mutes itself after a few faults that nobody has read. A dead daemon's counters last until its exit
+// has ended, and a thread that is nudged at every fault never sleeps, so the next daemon would not see it.
 class Nudges {
  public:
   Nudges(channel::Channel& channel, uint64_t arena_address);
@@ -55,7 +58,8 @@ class Nudges {
     int outer_tid = 0;
     uint32_t slot = 0;
     bool muted = true;
-    int credit = 0;  // Faults that were ours, less those that were not.
+    int credit = 0;               // Faults that were ours, less those that were not.
+    uint64_t faults_allowed = 0;  // In all. Then the kernel disables it.
     uint64_t last_address = 0;
     uint32_t last_answer = 0;
     uint32_t last_core = 0;
@@ -90,7 +94,8 @@ class Nudges {
   [[nodiscard]] uint32_t answer_for(uint64_t address) const;
   void judge(Counter& counter, uint64_t address, uint32_t answer, Instant now);
   void mute(Counter& counter);
-  void unmute(Counter& counter, Instant now);
+  void unmute(Seat& seat, Instant now);
+  static void allow_more_faults(Seat& seat);
   void mute_all();
   [[nodiscard]] uint32_t slot_of(int tid) const;
   [[nodiscard]] Seat* seat_of(int tid) const;

@@ -1,9 +1,11 @@
 #include "host/daemon/processes/client.h"
 
+#include <fcntl.h>
 #include <sys/eventfd.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 
 #include <filesystem>
 
@@ -29,6 +31,13 @@ struct stat status_of(int fd) {
   struct stat status{};
   fstat(fd, &status);
   return status;
+}
+
+// It never waits for a file system.
+std::optional<dev_t> device_of(int fd) {
+  struct statx status{};
+  if (statx(fd, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status) != 0) return std::nullopt;
+  return makedev(status.stx_dev_major, status.stx_dev_minor);
 }
 
 // Any other file might be one that cannot be mapped.
@@ -111,8 +120,12 @@ Result<> check_can_retake(const Task& evictor, const channel::Ready& numbers) {
 Result<Fd> take_stripe(const Task& evictor, const channel::Channel& channel, Stripe stripe) {
   auto taken = take_from(evictor, channel.striping.descriptors[stripe]);
   FARFENCE_TRY(taken);
-  if (!check_userfaultfd(taken->get())) return Fd();
   const bool was_taken = (channel.striping.taken & channel::only(stripe)) != 0;
+  // A look into /proc takes ten times as long. Of the kernel's nameless files, no other knows that request.
+  static const std::optional<dev_t> nameless = device_of(Fd(eventfd(0, EFD_CLOEXEC)).get());
+  if (was_taken && nameless && device_of(taken->get()) == nameless && Userfault::is_enabled(taken->get()))
+    return taken;
+  if (!check_userfaultfd(taken->get())) return Fd();
   if (!was_taken && !Userfault::is_enabled(taken->get()))
     FARFENCE_TRY(Userfault::enable(taken->get(), channel.removals.reported));
   return taken;

@@ -159,6 +159,7 @@ void ProcessTable::serve_again(std::span<Survivor> survivors) const {
     survivor.is_served = is_served->get_future();
     tasks.emplace_back([is_served, process = survivor.process, leftovers = std::move(survivor.leftovers),
                         &remains = state_.remains()]() mutable {
+      set_precedence(Precedence::serves_waiters);  // Those that are served already compete for the cores.
       const bool lives = complete(leftovers, *process, remains);
       if (lives) process->take_over(leftovers);
       is_served->set_value(lives);

@@ -15,11 +15,7 @@ constexpr Duration kResendPutOffAfter = 100ms;  // The donor may have had no roo
 }  // namespace
 
 Outbox::Outbox(Context& context)
-    : context_(context),
-      slots_(channel::kOutboxSlots),
-      progress_(channel::kOutboxSlots),
-      postings_(channel::kOutboxSlots),
-      free_(channel::kOutboxSlots) {
+    : context_(context), postings_(channel::kOutboxSlots), free_(channel::kOutboxSlots) {
   std::iota(free_.rbegin(), free_.rend(), 0);
 }
 

@@ -170,8 +170,11 @@ class Outbox {
   void free_frame(uint32_t slot);
 
   Context& context_;
-  std::vector<Slot> slots_;
-  std::vector<Progress> progress_;
+  // Zeros are a free slot. So few are ever touched, and a takeover waits for none.
+  Mapping slots_memory_ = Mapping::zeroed(channel::kOutboxSlots * sizeof(Slot));
+  Mapping progress_memory_ = Mapping::zeroed(channel::kOutboxSlots * sizeof(Progress));
+  std::span<Slot> slots_{slots_memory_.as<Slot>(), channel::kOutboxSlots};
+  std::span<Progress> progress_{progress_memory_.as<Progress>(), channel::kOutboxSlots};
   std::vector<uint64_t> postings_;  // Each tells its slot's current place in a queue from earlier ones.
   std::vector<uint32_t> free_;      // Last in, first out, so that few are ever touched.
   SlotIndex slot_of_;
