@@ -7,13 +7,12 @@ import contextlib
 import os
 import random
 import time
-from pathlib import Path
 
 import numpy as np
 import pytest
 
 import store
-from local_cluster import MiB, wait_until
+from local_cluster import MiB, counters_of, wait_until
 from lost_cores import losing_cores
 from record import PATIENCE, Sampler
 from soak import SECONDS, disturb
@@ -40,8 +39,7 @@ def counting_spinners(rig):
 
     def count():
         with contextlib.suppress(OSError, KeyError):  # The daemon is down.
-            descriptors = Path(f"/proc/{rig.pid('host0')}/fd").iterdir()
-            counts.append(sum("perf_event" in os.path.realpath(one) for one in descriptors))
+            counts.append(counters_of(rig.pid("host0")))
         return {}
 
     sampler = Sampler(os.devnull, 0.2, count)

@@ -89,6 +89,15 @@ def evictors_of(pid):
     return [thread for thread, name in of_each_thread(pid, "comm").items() if name == "farfence-evict\n"]
 
 
+def counters_of(daemon):
+    """How many threads it can nudge. Its other perf events send no signal."""
+    def is_counter(descriptor):
+        return "perf_event" in os.readlink(descriptor) and bool(
+            int(Path(f"/proc/{daemon}/fdinfo/{descriptor.name}").read_text().split()[3], 8) & os.O_ASYNC)
+
+    return sum(read_unless_gone(Path(f"/proc/{daemon}/fd").iterdir(), is_counter))
+
+
 def process_state(pid):
     """The letter that ps shows, or None once every thread has ended."""
     try:

@@ -10,7 +10,7 @@ import pytest
 
 from cgroups import CpuCgroup, made_or_skipped
 from holder import Holder
-from local_cluster import FARFENCE, farfence, of_each_thread, read_unless_gone, wait_until
+from local_cluster import FARFENCE, counters_of, farfence, of_each_thread, read_unless_gone, wait_until
 from polling_cluster import PollingCluster
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0 or os.nice(0) != 0, reason="needs root, at nice 0")
@@ -102,8 +102,7 @@ def start_spinning_program(cluster, before_start):
 
 
 def counters(cluster):
-    descriptors = Path(f"/proc/{cluster.pid('host0')}/fd").iterdir()
-    return sum("perf_event" in target for target in read_unless_gone(descriptors, os.readlink))
+    return counters_of(cluster.pid("host0"))
 
 
 def threads_nudged(cluster, before_start):

@@ -1,11 +1,11 @@
 """The cases that a signal in a page fault could upset, with threads that spin for their pages."""
 
-import os
+import re
 from pathlib import Path
 
 import pytest
 
-from local_cluster import process_state, read_unless_gone, wait_until
+from local_cluster import counters_of, process_state, wait_until
 from polling_cluster import PollingCluster
 from test_cases import PROGRAM, QUOTA, assert_passed, list_cases, run_cases
 
@@ -24,8 +24,7 @@ def test_case(case, cluster, tmp_path):
 
 
 def counters(cluster):
-    descriptors = Path(f"/proc/{cluster.pid('host0')}/fd").iterdir()
-    return sum("perf_event" in target for target in read_unless_gone(descriptors, os.readlink))
+    return counters_of(cluster.pid("host0"))
 
 
 def misses(cluster):
@@ -53,7 +52,10 @@ def test_a_thread_that_may_be_moved_never_sees_it(cluster, tmp_path):
 @pytest.mark.parametrize("wait", ["spin", "move"])
 def test_the_daemon_watches_cores_only_for_a_run_that_asks_to_be_moved(cluster, wait):
     def rings():
-        return Path(f"/proc/{cluster.pid('host0')}/maps").read_text().count("perf_event")
+        """But for those of three pages, which time a sleeping thread."""
+        maps = Path(f"/proc/{cluster.pid('host0')}/maps").read_text()
+        return sum(int(end, 16) - int(start, 16) != 3 * 4096
+                   for start, end in re.findall(r"^(\w+)-(\w+) .*perf_event", maps, re.MULTILINE))
 
     wait_until(lambda: rings() == 0)
     program = repeat(cluster, "NoCallIsInterrupted", wait)
