@@ -32,23 +32,56 @@ class Client {
                                     Duration patience = kPatience, Duration longest = kLongestCommand);
 
  private:
+  friend class Inquiry;
+
   struct Question {
     Address node;
     Json request;
   };
 
-  Client(std::unique_ptr<net::Caller> caller, std::unique_ptr<net::CallerPort> port)
-      : caller_(std::move(caller)), port_(std::move(port)) {}
+  static constexpr size_t kPorts = 4;  // Each has a thread while it has questions.
 
-  Result<> check_host(const Question& question, const Key& author, const Json& reply);
+  explicit Client(std::unique_ptr<net::Caller> caller) : caller_(std::move(caller)) {}
+
+  Result<> check_host(Address node, bool is_status, const Key& author, const Json& reply);
 
   std::vector<Result<Json>> exchange(std::span<const Question> questions, Duration patience,
                                      Duration longest);
 
   std::unique_ptr<net::Caller> caller_;
-  std::unique_ptr<net::CallerPort> port_;
+  std::array<std::unique_ptr<net::CallerPort>, kPorts> ports_;
   std::map<Address, Key> hosts_;                 // The key that last gave a status there.
   uint64_t next_id_ = random_value<uint64_t>();  // An operator's earlier commands had the same key.
+};
+
+// Queries that are put as earlier ones are answered, so that no silent node holds up the next.
+class Inquiry {
+ public:
+  struct Outcome {
+    size_t question = 0;  // They are numbered from zero.
+    Result<Json> reply;
+  };
+
+  Inquiry(Client& client, Duration patience, Duration longest);
+  ~Inquiry();
+
+  void ask(Address node, const Json& request);
+  // Until every node has answered, has been given up, or has been silent for so long.
+  std::vector<Outcome> wait(Duration silence = Duration::max());
+  [[nodiscard]] bool is_over() const;
+
+ private:
+  class Exchange;
+  using Exchanges = std::map<size_t, std::unique_ptr<Exchange>>;  // By question.
+
+  Exchanges wait_on(net::CallerPort& port, Exchanges& exchanges, Duration silence) const;
+  Result<Json> outcome_of(Exchange& exchange);
+
+  Client& client_;
+  Duration patience_;
+  Duration longest_;
+  uint64_t first_id_ = client_.next_id_;
+  std::array<Exchanges, Client::kPorts> exchanges_;  // That are under way.
 };
 
 }  // namespace farfence::admin

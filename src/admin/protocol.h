@@ -25,8 +25,14 @@ using Json = nlohmann::json;
 inline constexpr std::string_view kUnknownDonors = "unknown-donors";
 
 // A host hears every donor afresh before it gives its status. If the request has a list "doubted", it hears
-// only the donors at those addresses, and this many others.
+// only the donors at those addresses, and this many others. For one that is only "brief", it doubts those
+// that hold its copies.
 inline constexpr size_t kDonorsSampled = 8;
+
+// A status shows something wrong beyond these.
+inline constexpr double kSecondsUntilCut = 15;  // Donors call each other every ten or eleven.
+// An access may wait for a frame and then for its page. Neither may hide a wait of five seconds.
+inline constexpr double kLongWaitSeconds = 2.5;
 
 struct Slice {
   uint32_t offset = 0;

@@ -6,10 +6,10 @@ pkg_check_modules(microhttpd REQUIRED IMPORTED_TARGET libmicrohttpd)
 pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
 
 add_library(farfence_operator STATIC
+  fleet/canvass.cpp
   fleet/fleet.cpp
   fleet/health.cpp
   fleet/metrics.cpp
-  fleet/named_runs.cpp
   fleet/objections.cpp
   fleet/past_counts.cpp
   fleet/survey.cpp
@@ -33,7 +33,7 @@ target_link_libraries(farfence_operator
 farfence_unit_test(cli_test
   SOURCES commands/explain_sizes.cpp commands/explain_sizes_test.cpp
           commands/explain_waits.cpp commands/explain_waits_test.cpp
-          fleet/health_test.cpp fleet/named_runs_test.cpp fleet/unknowns_test.cpp
+          fleet/canvass_test.cpp fleet/health_test.cpp fleet/named_runs_test.cpp fleet/unknowns_test.cpp
           supervisor/hang_watch_test.cpp terminal_test.cpp
   LIBRARIES farfence_operator)
 

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "admin/brief.h"
 #include "base/release.h"
 #include "net/address.h"
 
@@ -113,7 +114,7 @@ Json forget(Donor& donor, const Json& request, Instant now) {
 
 Json run_command(Donor& donor, const Json& request, Instant now) {
   const auto command = request.at("command").get<std::string>();
-  if (command == "status") return status(donor, now);
+  if (command == "status") return admin::abridge_donor_status(status(donor, now), request);
   if (command == "drain") return drain(donor, request);
   if (command == "resize") return resize(donor, request);
   if (command == "forget") return forget(donor, request, now);

@@ -73,6 +73,7 @@ struct Seat {
   uint32_t index = 0;
   absl::flat_hash_map<Address, std::unique_ptr<Route>> by_address;
   absl::flat_hash_map<uint64_t, Route*> by_session;
+  absl::flat_hash_map<uint64_t, Route*> by_step_token;
 };
 
 class UdpCaller final : public Caller {
@@ -407,7 +408,8 @@ class UdpCallerPort final : public CallerPort, Gate {
 
   void send_step(Route& route) {
     const HandshakeDatagram step = route.peer.next_step();
-    route.step_token = step.envelope.token;
+    seat_.by_step_token.erase(std::exchange(route.step_token, step.envelope.token));
+    seat_.by_step_token[route.step_token] = &route;
     route.step_sent_at = clock_now();
     route.steps_began = std::min(route.steps_began, route.step_sent_at);
     UdpSocket& socket = socket_for(route, Traffic::control);
@@ -427,8 +429,8 @@ class UdpCallerPort final : public CallerPort, Gate {
       send_step_unless_recent(*screened_);
       return false;
     }
-    for (auto& [address, route] : seat_.by_address) {
-      if (route->step_token != envelope.token) continue;
+    if (const auto found = seat_.by_step_token.find(envelope.token); found != seat_.by_step_token.end()) {
+      Route* const route = found->second;
       flows_->on_answer(route->main_flow, inbox_.socket());
       route->steps_began = kNever;
       if (route->peer.advance(piece)) send_step(*route);

@@ -8,8 +8,10 @@ add_executable(fleet_model
 target_include_directories(fleet_model BEFORE PRIVATE model/hollow .)
 target_link_libraries(fleet_model PRIVATE farfence_pager farfence_members ${XXHASH_LIBRARY})
 
+add_executable(many_statuses many_statuses.cpp)
+target_link_libraries(many_statuses PRIVATE farfence_admin)
 add_executable(spread spread.cpp)
 target_link_libraries(spread PRIVATE farfence_base)
 add_executable(snapshotter snapshotter.cpp)
 target_link_libraries(snapshotter PRIVATE farfence_base)
-set_target_properties(fleet_model snapshotter spread PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+set_target_properties(fleet_model many_statuses snapshotter spread PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)

@@ -19,7 +19,7 @@
 namespace farfence::cli {
 namespace {
 
-// A survey has two or three rounds, and Prometheus waits for 10 s. A stuck node must not hide the others.
+// A survey has a few rounds, and Prometheus waits for 10 s. A stuck node must not hide the others.
 constexpr Duration kLongestStatus = 1500ms;
 
 // Surveys the fleet at each scrape.
@@ -40,7 +40,11 @@ class FleetCollector {
 
   std::string survey() {
     const std::scoped_lock lock(mutex_);
-    Json report = report_on(fleet_.survey());
+    Detail detail(Freshness::of_copies);
+    detail.processes = [&](const Node& host, size_t hosts) {
+      return named_runs_.choice_on(host.name, hosts);
+    };
+    Json report = report_on(fleet_.survey(detail));
     named_runs_.rename_others(report);
     past_counts_.add_to(report);
     return prometheus::TextSerializer().Serialize(to_metrics(report));

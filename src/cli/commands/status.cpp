@@ -20,6 +20,13 @@ constexpr size_t kMostHostsListed = 20;
 constexpr size_t kMostRunsListed = 20;
 constexpr size_t kMostRefusalsListed = 10;
 
+// What the text needs.
+Detail brief(Freshness freshness) {
+  Detail detail(freshness);
+  detail.processes = [](const Node&, size_t) { return "sizes"; };
+  return detail;
+}
+
 // Watches the repairing hosts for a moment. Null if there are none.
 Json measure_repair(Fleet& fleet, const Survey& survey) {
   std::vector<Node> before;
@@ -29,7 +36,7 @@ Json measure_repair(Fleet& fleet, const Survey& survey) {
   std::this_thread::sleep_until(survey.taken + kRepairSample);
   const double seconds = to_seconds(clock_now() - survey.taken);
   std::vector<Node> after = before;
-  fleet.refresh(after, Freshness::recent);
+  fleet.refresh(after, brief(Freshness::recent));
   uint64_t repaired = 0;
   for (size_t i = 0; i < before.size(); ++i) {
     const uint64_t start = count_of(before[i], "repaired_bytes_total");
@@ -198,7 +205,8 @@ void print_refusals(const Json& report) {
 Result<int> status(const Invocation& call) {
   auto fleet = Fleet::open(call.settings);
   FARFENCE_TRY(fleet);
-  const Survey survey = fleet->survey();
+  const bool says_all = call.settings.flag("json") && !call.settings.flag("brief");
+  const Survey survey = fleet->survey(says_all ? Detail() : brief(Freshness::of_copies));
   Json report = report_on(survey);
   report["repair"] = measure_repair(*fleet, survey);
   if (call.settings.flag("json")) {
@@ -223,7 +231,10 @@ Result<int> status(const Invocation& call) {
 
 Command status_command() {
   return {"status", "Say whether the cluster is healthy, and what to do if not",
-          operator_options() + Options{kJsonOption}, status};
+          operator_options() + Options{kJsonOption,
+                                       {"brief", Type::flag,
+                                        "With --json: only what the text needs, which suits a large fleet"}},
+          status};
 }
 
 }  // namespace farfence::cli

@@ -16,40 +16,6 @@
 namespace farfence::cli {
 namespace {
 
-bool is_nowhere(const Json& entry) {
-  static const Json kNoAddress = net::to_string(Address{});
-  return entry.at("address").is_null() || entry.at("address") == kNoAddress;
-}
-
-// By address, the nodes that `witnesses` list, with their names.
-void collect(const std::vector<Node>& witnesses, const char* list,
-             std::map<std::string, std::string>& named) {
-  for (const Node& witness : witnesses) {
-    for (const Json& entry : list_of(witness, list)) {
-      if (is_nowhere(entry) || entry.value("name", "").empty()) continue;
-      named.try_emplace(entry.at("address"), entry.at("name"));
-    }
-  }
-}
-
-std::map<std::string, std::string> with_members(std::map<std::string, std::string> named,
-                                                const Members& members, wire::Role role) {
-  for (const Member& member : members.current(role))
-    named.try_emplace(net::to_string(member.address), member.name);
-  return named;
-}
-
-void add_unknown(std::vector<Node>& nodes, const char* role, std::map<std::string, std::string> named) {
-  for (Node& node : nodes) {
-    const auto known = named.extract(net::to_string(node.address));
-    if (known && node.name.empty()) node.name = known.mapped();
-  }
-  for (const auto& [text, name] : named) {
-    if (const auto address = net::parse_address(text))
-      nodes.push_back({.name = name, .address = *address, .role = role});
-  }
-}
-
 // Any address, unless the fleet is on one loopback.
 Ip ip_to_call(const Seeds& seeds) {
   const Ip first = seeds.addresses.front().ip;
@@ -118,12 +84,6 @@ void sort_by_name(std::vector<Node>& nodes) {
       nodes, [](const Node& a, const Node& b) { return strverscmp(a.name.c_str(), b.name.c_str()) < 0; });
 }
 
-Json status_request(Freshness freshness) {
-  Json request{{"command", "status"}};
-  if (freshness == Freshness::recent) request["doubted"] = Json::array();
-  return request;
-}
-
 }  // namespace
 
 Options operator_options() {
@@ -171,33 +131,16 @@ Survey Fleet::first_nodes() {
   return survey;
 }
 
-Survey Fleet::survey(Freshness freshness) {
+Survey Fleet::survey(const Detail& detail) {
   std::ignore = keys_.reread();  // If it is broken, the nodes' keys are compared with the last good ones.
   Survey survey = first_nodes();
   survey.cluster_keys = keys_.fingerprints();
   survey.trust = keys_.trust().summary();
-  Members members;
-  std::map<std::string, std::string> hosts;
-  std::map<std::string, std::string> donors;
-  for (size_t hosts_asked = 0, donors_asked = 0;;) {
-    std::vector<Node*> unasked;
-    while (hosts_asked < survey.hosts.size()) unasked.push_back(&survey.hosts[hosts_asked++]);
-    while (donors_asked < survey.donors.size()) unasked.push_back(&survey.donors[donors_asked++]);
-    if (unasked.empty()) break;
-    survey.taken = clock_now();
-    ask_status(unasked, status_request(freshness));
-    for (const Node* node : unasked) members.merge(list_of(*node, "members"));
-
-    collect(survey.donors, "hosts", hosts);
-    collect(survey.donors, "donors", donors);
-    collect(survey.hosts, "donors", donors);
-    collect(survey.hosts, "unheard_donors", donors);
-    add_unknown(survey.hosts, "host", with_members(hosts, members, wire::Role::host));
-    add_unknown(survey.donors, "donor", with_members(donors, members, wire::Role::donor));
-  }
-  drop_forgotten(survey.hosts, wire::Role::host, members, hosts);
-  drop_forgotten(survey.donors, wire::Role::donor, members, donors);
-  set_aside_left_addresses(survey, members);
+  Canvass asking = canvass(survey, detail);
+  asking.find_and_ask_all();
+  drop_forgotten(survey.hosts, wire::Role::host, asking.members, asking.listed_hosts);
+  drop_forgotten(survey.donors, wire::Role::donor, asking.members, asking.listed_donors);
+  set_aside_left_addresses(survey, asking.members);
   add_displaced_donors(survey);
   account_for_owners(survey);
   // A silent seed that no live node knows of was forgotten, or never started.
@@ -211,7 +154,7 @@ Survey Fleet::survey(Freshness freshness) {
 }
 
 Result<std::vector<Node>> Fleet::chosen_hosts(const Settings& settings) {
-  const Survey found = survey(Freshness::recent);
+  const Survey found = survey({Freshness::recent});
   if (no_seed_answers(found)) return fail("no seed answers; see `farfence status`");
   const std::vector<Node>& hosts = found.hosts;
   if (!settings.has("host")) return hosts;
@@ -222,34 +165,17 @@ Result<std::vector<Node>> Fleet::chosen_hosts(const Settings& settings) {
   });
 }
 
-void Fleet::refresh(std::vector<Node>& nodes, Freshness freshness) {
-  std::vector<Node*> all(nodes.size());
-  std::ranges::transform(nodes, all.begin(), [](Node& node) { return &node; });
-  ask_status(all, status_request(freshness));
+void Fleet::refresh(std::vector<Node>& nodes, const Detail& detail) {
+  Survey survey;
+  canvass(survey, detail).ask_only(nodes);
 }
 
-void Fleet::ask_status(const std::vector<Node*>& nodes, const Json& request) {
-  std::vector<Node*> asked;
-  std::vector<Address> addresses;
-  for (Node* node : nodes) {
-    if (const LocalNode* local = local_ ? local_->node_at(node->address) : nullptr) {
-      node->local_pid = local_->pid_of(*local);
-      node->status = fail("not running");
-      if (!node->local_pid) continue;
-    }
-    asked.push_back(node);
-    addresses.push_back(node->address);
-  }
-  auto replies = client_.ask_all(addresses, request, admin::Client::kPatience, longest_status_);
-  for (size_t i = 0; i < asked.size(); ++i) {
-    // A seed may be a mistake, and a node may take over the address of one that was retired.
-    if (replies[i] && replies[i]->at("role") != asked[i]->role)
-      replies[i] = fail("a {} answers there, not a {}", replies[i]->value("role", ""), asked[i]->role);
-    if (replies[i] && !asked[i]->identity.empty() && replies[i]->at("identity") != asked[i]->identity)
-      replies[i] = fail("another machine has taken its place");
-    if (replies[i]) asked[i]->name = replies[i]->at("name");
-    asked[i]->status = std::move(replies[i]);
-  }
+Canvass Fleet::canvass(Survey& survey, const Detail& detail) {
+  const auto may_run = [this](Node& node) {
+    const LocalNode* local = local_ ? local_->node_at(node.address) : nullptr;
+    return local == nullptr || (node.local_pid = local_->pid_of(*local)).has_value();
+  };
+  return {client_, admin::Client::kPatience, longest_status_, survey, detail, may_run};
 }
 
 Result<> Fleet::check_operator(const std::vector<Node>& nodes) const {

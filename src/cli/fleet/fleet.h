@@ -2,7 +2,7 @@
 #pragma once
 
 #include "admin/client.h"
-#include "cli/fleet/survey.h"
+#include "cli/fleet/canvass.h"
 #include "cli/local/cluster.h"
 #include "cli/settings/daemon_settings.h"
 
@@ -13,12 +13,6 @@ Options operator_options();
 
 inline constexpr Option kHostOption{"host", Type::text,
                                     "Only on this host: its name, or K of a local cluster"};
-
-// How sure hosts must be of what they say about their donors.
-enum class Freshness {
-  recent,  // It may be a few seconds old.
-  proven,  // Each hears every donor afresh. Whatever speaks of copies needs that.
-};
 
 class Fleet {
  public:
@@ -34,11 +28,11 @@ class Fleet {
   void limit_wait_for_status(Duration longest) { longest_status_ = longest; }
 
   // Finds every node, and asks it for its status. Silence is recorded, and is no error.
-  Survey survey(Freshness freshness = Freshness::proven);
+  Survey survey(const Detail& detail = {});
   // The hosts of a new survey, or the one that kHostOption names.
   Result<std::vector<Node>> chosen_hosts(const Settings& settings);
   // Asks these nodes again.
-  void refresh(std::vector<Node>& nodes, Freshness freshness = Freshness::proven);
+  void refresh(std::vector<Node>& nodes, const Detail& detail = {});
 
   // Whether all that answered would obey this operator. A command that tells several asks this before it
   // changes anything.
@@ -62,7 +56,7 @@ class Fleet {
         public_key_(std::move(public_key)) {}
 
   Survey first_nodes();
-  void ask_status(const std::vector<Node*>& nodes, const Json& request);
+  Canvass canvass(Survey& survey, const Detail& detail);
 
   admin::Client client_;
   net::ClusterKeys keys_;

@@ -27,11 +27,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Problem, code, severity, what, meaning, actio
 using Problems = std::vector<Problem>;
 
 // Only its host knows whether a copy is current, so a silent host's memory counts as having one copy.
-uint64_t unverified_bytes(const Survey& survey) {
-  uint64_t bytes = 0;
-  for (const Node& host : survey.hosts) bytes += host.status ? 0 : bytes_kept_for(survey, host);
-  return bytes;
-}
+uint64_t unverified_bytes(const Survey& survey) { return bytes_of_silent_hosts(survey); }
 
 // Zero is a claim, which needs witnesses.
 Json null_if_unproven(uint64_t bytes, bool proven) { return bytes > 0 || proven ? Json(bytes) : Json(); }
@@ -202,12 +198,10 @@ void check_admissions(const Survey& survey, Problems& problems) {
 }
 
 void check_waits(const Survey& survey, Problems& problems) {
-  // An access may wait for a frame and then for its page. Neither may hide a wait of five seconds.
-  constexpr double kLongWaitSeconds = 2.5;
   std::vector<std::string> waits;
   for (const Node& host : survey.hosts) {
     const auto note = [&](const Json& who, double seconds, const Json& what) {
-      if (seconds < kLongWaitSeconds) return;
+      if (seconds < admin::kLongWaitSeconds) return;
       waits.push_back(fmt::format("{} on {} has waited {:.0f} s for {}",
                                   who.is_string() ? who.get<std::string>() : "a program", host.name, seconds,
                                   what.get<std::string>()));
@@ -240,22 +234,32 @@ std::vector<std::string> paths_where(const Survey& survey, const char* key, cons
 }
 
 // A host says nothing of a donor that has never answered it.
+std::vector<const Node*> donors_missing_from(const Json& whole_status, const Survey& survey) {
+  std::set<std::string> known;
+  for (const Json& view : whole_status.value("donors", Json::array())) {
+    known.insert(view.at("address"));
+    known.insert(view.value("identity", "?"));
+  }
+  std::vector<const Node*> missing;
+  for (const Node& donor : survey.donors) {
+    if (donor.status && !known.contains(net::to_string(donor.address)) &&
+        !known.contains(donor.status->value("identity", "")))
+      missing.push_back(&donor);
+  }
+  return missing;
+}
+
 std::vector<std::string> paths_never_used(const Survey& survey) {
+  std::map<const Json*, std::vector<const Node*>> by_status;
   std::vector<std::string> paths;
   for (const Node& host : survey.hosts) {
     if (!host.status) continue;
-    std::set<std::string> known;
-    for (const Json& view : list_of(host, "donors")) {
-      known.insert(view.at("address"));
-      known.insert(view.value("identity", "?"));
-    }
-    for (const Node& donor : survey.donors) {
-      if (!donor.status || known.contains(net::to_string(donor.address)) ||
-          known.contains(donor.status->value("identity", "")))
-        continue;
-      const bool v4 = donor.address.ip.is_v4();
+    const auto [missing, is_new] = by_status.try_emplace(&whole_status_of(host));
+    if (is_new) missing->second = donors_missing_from(*missing->first, survey);
+    for (const Node* donor : missing->second) {
+      const bool v4 = donor->address.ip.is_v4();
       const std::string need = fmt::format(" (which takes a route over IPv{})", v4 ? 4 : 6);
-      paths.push_back(host.name + " to " + donor.name + (host.address.ip.is_v4() == v4 ? "" : need));
+      paths.push_back(host.name + " to " + donor->name + (host.address.ip.is_v4() == v4 ? "" : need));
     }
   }
   return paths;
@@ -563,6 +567,7 @@ Problems problems_in(const Survey& survey) {
 Json describe(const Node& node, Json if_silent) {
   Json entry = node.status.value_or(std::move(if_silent));
   entry.erase("members");
+  entry.erase("digest");
   entry["name"] = node.name;
   if (entry.contains("failure_domain")) entry["failure_domain"] = trimmed(entry.value("failure_domain", ""));
   entry["address"] = net::to_string(node.address);

@@ -90,11 +90,16 @@ class Exposition {
  public:
   // Values with the same labels add up, as those of one run's processes do.
   void add(std::string_view name, const char* help, const Labels& labels, double value) {
-    const std::string full = "farfence_" + std::string(name);
+    const auto add_to = [&](auto& families, auto builder) {
+      auto*& family = families[name];
+      if (family == nullptr)
+        family = &builder.Name("farfence_" + std::string(name)).Help(help).Register(registry_);
+      family->Add(labels).Increment(value);
+    };
     if (name.ends_with("_total")) {
-      prometheus::BuildCounter().Name(full).Help(help).Register(registry_).Add(labels).Increment(value);
+      add_to(counters_, prometheus::BuildCounter());
     } else {
-      prometheus::BuildGauge().Name(full).Help(help).Register(registry_).Add(labels).Increment(value);
+      add_to(gauges_, prometheus::BuildGauge());
     }
   }
 
@@ -128,6 +133,9 @@ class Exposition {
 
  private:
   prometheus::Registry registry_;
+  // It is slow to find these.
+  std::map<std::string_view, prometheus::Family<prometheus::Counter>*> counters_;
+  std::map<std::string_view, prometheus::Family<prometheus::Gauge>*> gauges_;
 };
 
 Labels with_container(Labels labels, const Json& partition) {
@@ -166,7 +174,8 @@ void add_host(Exposition& out, const Json& host) {
       const Labels own{{"host", name}, {"partition", printable(text_of(partition, "name"))}};
       out.add(kPartitionMetrics, own, partition);
       if (partition.value("class", "") == "latency") {
-        out.add("partition_service_processes", "Processes of the latency class.", own, 1);
+        out.add("partition_service_processes", "Processes of the latency class.", own,
+                partition.value("processes", 1));
         if (partition.contains("replica")) add_replica(out, own, partition);
       }
       if (partition.contains("container")) {

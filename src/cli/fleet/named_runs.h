@@ -1,34 +1,34 @@
-// Each run has some thirty series, and a fleet has thousands of runs. So only some keep their names in the
-// metrics, and each host's others are added up.
+// Remembers which runs have series of their own. See admin/run_choice.h.
 #pragma once
 
 #include <map>
-#include <set>
-#include <string>
-#include <vector>
 
-#include "admin/protocol.h"
+#include "admin/run_choice.h"
 
 namespace farfence::cli {
 
 class NamedRuns {
  public:
-  static constexpr const char* kOthers = "(others)";
-
   NamedRuns(std::vector<std::string> patterns, size_t most) : patterns_(std::move(patterns)), most_(most) {}
 
-  // Renames the others in a result of report_on. Services come first, and then the runs that had names
-  // before.
-  void rename_others(admin::Json& report);
+  // On that host, of so many.
+  admin::RunChoice choice_on(const std::string& host, size_t hosts) {
+    return {patterns_, most_ / hosts, by_host_[host]};
+  }
+
+  // In a result of report_on. Hosts that were told the choice have done so already.
+  void rename_others(admin::Json& report) {
+    for (admin::Json& host : report.at("hosts")) {
+      if (host.at("state") != "up") continue;
+      by_host_[host.at("name")] =
+          admin::rename_other_runs(host, choice_on(host.at("name"), report.at("hosts").size()));
+    }
+  }
 
  private:
-  using Names = std::set<std::string>;
-
-  [[nodiscard]] Names choose(const admin::Json& host, const Names& earlier, size_t most) const;
-
   std::vector<std::string> patterns_;
   size_t most_;  // In the fleet.
-  std::map<std::string, Names> by_host_;
+  std::map<std::string, std::set<std::string>> by_host_;
 };
 
 }  // namespace farfence::cli

@@ -40,10 +40,12 @@ wire::Reserved reserved_in(const Survey& survey) {
   wire::Reserved most;
   for (const Node& donor : survey.donors) {
     wire::Reserved total;
-    for (const Json& host : list_of(donor, "hosts")) {
+    const auto add = [&](const Json& host) {
       total += {host.value("reserved_bytes", uint64_t{0}) / kExtentBytes,
                 host.value("reserved_three_copy_bytes", uint64_t{0}) / kExtentBytes};
-    }
+    };
+    std::ranges::for_each(list_of(donor, "hosts"), add);
+    if (donor.status) add(donor.status->value("unlisted_hosts", Json::object()));
     most = most.at_least(total);
   }
   return most;
@@ -51,8 +53,7 @@ wire::Reserved reserved_in(const Survey& survey) {
 
 // In the survey's order. The far memory is counted with what draining donors hold and dead ones held.
 FleetTable table_of(const Survey& survey) {
-  uint64_t of_hosts = total_of(survey.hosts, "committed_bytes");
-  for (const Node& host : survey.hosts) of_hosts += host.status ? 0 : bytes_kept_for(survey, host);
+  const uint64_t of_hosts = total_of(survey.hosts, "committed_bytes") + bytes_of_silent_hosts(survey);
   const uint64_t copies = total_of(survey.donors, "committed_bytes") / kExtentBytes;
   const uint64_t thirds = total_of(survey.hosts, "three_copy_bytes") / kExtentBytes;
   const uint64_t pairs = (copies - std::min(copies, thirds) + 1) / kLeastCopies;

@@ -15,15 +15,15 @@ namespace farfence::cli {
 namespace {
 
 // What each donor says of each of its hosts. Of two that had one address, the later has it now.
-std::vector<const Json*> owners_latest_first(const Survey& survey) {
-  std::vector<const Json*> owners;
+std::vector<std::pair<double, const Json*>> owners_latest_first(const Survey& survey) {
+  std::vector<std::pair<double, const Json*>> owners;
   for (const Node& donor : survey.donors) {
-    for (const Json& owner : list_of(donor, "hosts")) owners.push_back(&owner);
+    for (const Json& owner : list_of(donor, "hosts")) {
+      const Json& seconds = owner.at("seconds_since_heard");
+      owners.emplace_back(seconds.is_null() ? HUGE_VAL : seconds.get<double>(), &owner);
+    }
   }
-  std::ranges::stable_sort(owners, {}, [](const Json* owner) {
-    const Json& seconds = owner->at("seconds_since_heard");
-    return seconds.is_null() ? HUGE_VAL : seconds.get<double>();
-  });
+  std::ranges::stable_sort(owners, {}, [](const auto& owner) { return owner.first; });
   return owners;
 }
 
@@ -55,9 +55,13 @@ auto is_about(const Node& node) {
 void drop_left_addresses(std::vector<Node>& hosts,
                          const std::map<std::string, std::set<std::string>>& addresses) {
   std::set<std::string> left;
-  for (const Node& host : hosts) left.insert(host.seen_at.begin(), host.seen_at.end());
+  std::set<std::string> identities;
+  for (const Node& host : hosts) {
+    left.insert(host.seen_at.begin(), host.seen_at.end());
+    identities.insert(host.identity);
+  }
   for (const auto& [identity, seen_at] : addresses) {
-    if (std::ranges::count(hosts, identity, &Node::identity) != 0) continue;
+    if (identities.contains(identity)) continue;
     for (const std::string& address : seen_at) left.erase(address);
   }
   std::erase_if(hosts, [&](const Node& host) {
@@ -81,24 +85,56 @@ void add_to(uint64_t& total, uint64_t count) {
   total = std::min(total + std::min(count, kMost), kMost);
 }
 
-constexpr double kSilentSeconds = 15;  // Donors call each other every ten or eleven.
+// How many of the donors that it knows have each name. It is one of them.
+std::map<std::string, int> count_names(const Json& whole_status) {
+  std::map<std::string, int> counts{{plain_name(whole_status.value("name", "")), 1}};
+  for (const Json& entry : whole_status.value("donors", Json::array()))
+    ++counts[plain_name(entry.value("name", ""))];
+  return counts;
+}
 
 std::vector<std::string> silent_paths(const Survey& survey, double least_uptime, const Node* except) {
-  const auto counts = [&](const Node& donor) {
-    return &donor != except && donor.status && donor.status->value("uptime_seconds", 0.0) > least_uptime;
-  };
+  std::vector<std::pair<const Node*, std::string>> donors;
+  for (const Node& donor : survey.donors) {
+    if (&donor != except && donor.status && donor.status->value("uptime_seconds", 0.0) > least_uptime)
+      donors.emplace_back(&donor, plain_name(donor.name));
+  }
+  std::map<const Json*, std::map<std::string, int>> known;
   std::vector<std::string> cuts;
-  for (const Node& witness : survey.donors | std::views::filter(counts)) {
-    std::set<std::string> heard{plain_name(witness.name)};
-    for (const Json& entry : list_of(witness, "donors")) {
-      if (entry.value("seconds_since_heard", 0.0) <= kSilentSeconds)
-        heard.insert(plain_name(entry.value("name", "")));
+  for (const auto& [witness, own_name] : donors) {
+    const auto [names, is_new] = known.try_emplace(&whole_status_of(*witness));
+    if (is_new) names->second = count_names(*names->first);
+    std::multiset<std::string> silent;
+    for (const Json& entry : list_of(*witness, "donors")) {
+      if (entry.value("seconds_since_heard", 0.0) > admin::kSecondsUntilCut)
+        silent.insert(plain_name(entry.value("name", "")));
     }
-    for (const Node& other : survey.donors | std::views::filter(counts)) {
-      if (!heard.contains(plain_name(other.name))) cuts.push_back(witness.name + " to " + other.name);
+    for (const auto& [other, name] : donors) {
+      if (name != own_name && std::cmp_less_equal(names->second[name], silent.count(name)))
+        cuts.push_back(witness->name + " to " + other->name);
     }
   }
   return cuts;
+}
+
+uint64_t bytes_of_copies(uint64_t copies) { return (copies + 1) / 2 * kExtentBytes; }
+
+// As bytes_kept_for, in one pass.
+uint64_t bytes_kept_for_silent(const Survey& survey, const std::vector<Node>& hosts) {
+  std::map<std::string, uint64_t> copies;
+  uint64_t bytes = 0;
+  for (const Node& host : hosts) {
+    if (!host.status && !host.identity.empty()) copies[host.identity];
+    if (!host.status && host.identity.empty()) bytes += bytes_kept_for(survey, host);
+  }
+  for (const Node& donor : survey.donors | std::views::take(copies.empty() ? 0 : survey.donors.size())) {
+    for (const Json& owner : list_of(donor, "hosts")) {
+      const auto host = copies.find(owner.at("identity").get_ref<const std::string&>());
+      if (host != copies.end()) add_to(host->second, owner.at("copies").get<uint64_t>());
+    }
+  }
+  for (const auto& [identity, count] : copies) bytes += bytes_of_copies(count);
+  return bytes;
 }
 
 }  // namespace
@@ -129,7 +165,7 @@ void account_for_owners(Survey& survey) {
     if (host.status) known.insert(host.identity = host.status->at("identity"));
   }
   // The latest word counts. A donor that is cut off may take a boot for ended that others have heard since.
-  for (const Json* owner : owners_latest_first(survey)) {
+  for (const auto& [seconds, owner] : owners_latest_first(survey)) {
     const std::string identity = owner->at("identity");
     if (!known.insert(identity).second) continue;
     if (owner->value("ended", false)) {
@@ -140,11 +176,14 @@ void account_for_owners(Survey& survey) {
       if (bytes_kept_for(survey, boot) != 0) survey.ended_boots.push_back(boot);
       continue;
     }
-    const auto there = std::ranges::find_if(hosts, [&](const Node& host) {
-      const std::string address = net::to_string(host.address);
-      const Json& heard_at = owner->at("address");
-      return heard_at.is_null() ? addresses[identity].contains(address) : heard_at == address;
-    });
+    const Json& heard_at = owner->at("address");
+    std::set<Address> places;
+    for (const std::string& text :
+         heard_at.is_null() ? addresses[identity] : std::set<std::string>{heard_at}) {
+      if (const auto address = net::parse_address(text)) places.insert(*address);
+    }
+    const auto there =
+        std::ranges::find_if(hosts, [&](const Node& host) { return places.contains(host.address); });
     if (there != hosts.end() && there->identity.empty()) {
       there->identity = identity;
       if (!there->local_pid) there->name = owner->at("name");
@@ -160,13 +199,12 @@ void account_for_owners(Survey& survey) {
 }
 
 uint64_t bytes_kept_for(const Survey& survey, const Node& host) {
-  return (testimony(survey.donors, "hosts", host, "copies") + 1) / 2 * kExtentBytes;
+  return bytes_of_copies(testimony(survey.donors, "hosts", host, "copies"));
 }
 
+uint64_t bytes_of_silent_hosts(const Survey& survey) { return bytes_kept_for_silent(survey, survey.hosts); }
 uint64_t bytes_of_ended_boots(const Survey& survey) {
-  uint64_t bytes = 0;
-  for (const Node& boot : survey.ended_boots) bytes += bytes_kept_for(survey, boot);
-  return bytes;
+  return bytes_kept_for_silent(survey, survey.ended_boots);
 }
 
 std::string hint_at_ended_boots(const Survey& survey) {
@@ -211,7 +249,7 @@ std::optional<std::string> Views::ailment_of(const Node& donor) const {
 }
 
 std::vector<std::string> cuts_between_donors(const Survey& survey) {
-  return silent_paths(survey, kSilentSeconds, nullptr);
+  return silent_paths(survey, admin::kSecondsUntilCut, nullptr);
 }
 
 std::vector<std::string> unproven_paths(const Survey& survey, const Node* except) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -25,6 +26,8 @@ struct Node {
   std::string identity;          // A host's, under which donors keep its pages. Empty if nobody knows it.
   std::string role;              // "host" or "donor". A node of the other kind at its address does not count.
   std::set<std::string> seen_at;  // Every address that some node ties to a host's identity.
+  // If its status is brief: another node's whole one, with the same digest. See admin/brief.h.
+  std::shared_ptr<const Json> alike;
 };
 
 struct Survey {
@@ -48,6 +51,15 @@ inline const Json& list_of(const Node& node, const char* key) {
   return node.status && node.status->contains(key) ? node.status->at(key) : kNone;
 }
 
+// For whom a node that has answered knows, and for nothing else.
+inline const Json& whole_status_of(const Node& node) { return node.alike ? *node.alike : *node.status; }
+
+// Of an entry in a witness's list.
+inline bool is_nowhere(const Json& entry) {
+  static const Json kNoAddress = net::to_string(Address{});
+  return entry.at("address").is_null() || entry.at("address") == kNoAddress;
+}
+
 uint64_t total_of(const std::vector<Node>& nodes, const char* key);
 // Sums `key` over what the `witnesses` list about `subject`: hosts about a donor, or donors about a host.
 uint64_t testimony(const std::vector<Node>& witnesses, const char* list, const Node& subject,
@@ -58,6 +70,8 @@ uint64_t testimony(const std::vector<Node>& witnesses, const char* list, const N
 void account_for_owners(Survey& survey);
 // A host's far memory by the donors' count, at two copies of each extent.
 uint64_t bytes_kept_for(const Survey& survey, const Node& host);
+// The sum of that for the hosts that do not answer.
+uint64_t bytes_of_silent_hosts(const Survey& survey);
 uint64_t bytes_of_ended_boots(const Survey& survey);
 // For a message about something that they hinder. Empty if there are none.
 std::string hint_at_ended_boots(const Survey& survey);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "admin/brief.h"
 #include "base/names.h"
 #include "base/release.h"
 #include "host/daemon/commands/local_memory.h"
@@ -172,11 +173,16 @@ Json why_blocked(const PartitionReport& report, std::span<const DonorReport> don
 }
 
 // Those that are up, but for the doubted ones and the few that were heard longest ago.
-std::set<DonorIndex> donors_to_spare(std::span<const DonorReport> donors,
-                                     const std::set<std::string>& doubted) {
+std::set<DonorIndex> donors_to_spare(std::span<const DonorReport> donors, const Json& request) {
+  if (!request.contains("doubted") && !request.contains("brief")) return {};
+  const auto doubted = request.value("doubted", std::set<std::string>());
+  const auto is_doubted = [&](const DonorReport& donor) {
+    return request.contains("doubted") ? doubted.contains(net::to_string(donor.view.address))
+                                       : donor.copies != 0;
+  };
   std::vector<DonorIndex> spared;
   for (size_t index = 0; index < donors.size(); ++index) {
-    if (donors[index].view.up() && !doubted.contains(net::to_string(donors[index].view.address)))
+    if (donors[index].view.up() && !is_doubted(donors[index]))
       spared.push_back(static_cast<DonorIndex>(index));
   }
   std::ranges::sort(spared, std::greater(), [&](DonorIndex donor) { return donors[donor].heard; });
@@ -299,7 +305,7 @@ void add_donors(Json& status, const HostParts& host, PartitionReport& total, con
 
 Json status_of_host(const HostParts& host, const Json& request) {
   Hearing hearing;
-  if (request.contains("doubted")) hearing.unasked = donors_to_spare(host.fleet.report(), request["doubted"]);
+  hearing.unasked = donors_to_spare(host.fleet.report(), request);
   hearing.donors_heard = hear_from_donors(host.fleet, hearing.unasked);
   hearing.donors = host.fleet.report();
   Json status{{"name", host.options.name},
@@ -317,7 +323,7 @@ Json status_of_host(const HostParts& host, const Json& request) {
   add_totals(status, host, total, hearing.donors);
   add_runs(status, host);
   add_donors(status, host, total, hearing);
-  return status;
+  return admin::abridge_host_status(std::move(status), request);
 }
 
 }  // namespace farfence::host
