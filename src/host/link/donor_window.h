@@ -23,6 +23,7 @@ class DonorWindow {
     Duration took{};       // From its request's leaving until it was read.
     Duration queued{};     // The part of that which the network's queues took.
     bool is_exact = true;  // It took longer if it answers an earlier sending than the last.
+    Duration outside{};    // The part that was not spent at the donor. At least `queued`.
   };
 
   [[nodiscard]] size_t pages(Instant now) const {
@@ -35,6 +36,7 @@ class DonorWindow {
   void on_reply(const Reply& reply, bool is_needed, Instant now) {
     set(delay_, follow(delay(now), reply.is_exact ? reply.took : std::max(reply.took, delay(now))));
     set(queued_, follow(queued(now), reply.queued));
+    set(outside_, follow(outside(now), std::max(reply.outside, reply.queued)));
     if (!is_fresh(now) || (reply.is_exact && reply.took < kLongWait)) set(prompt_at_, now);
     set(answered_at_, now);
     const bool is_behind = reply.took >= kLongWait && now - get(prompt_at_) > reply.took + kLongestHoldUp;
@@ -74,14 +76,16 @@ class DonorWindow {
 
   // A delay may be other people's doing, so the window always carries the least credit that a donor can give.
   // One that is longer than windows can cause is either theirs, or has lasted until the donor's credit fell.
+  // A wait at the donor earns nothing: one that is behind would get more work the further behind it fell.
   [[nodiscard]] size_t least(Instant now) const {
     constexpr Duration kPageAtLeastCredit = 4ms;
     constexpr Duration kLongestOwnQueue = 100ms;
     constexpr Duration kPageBeyondThat = 500us;
-    return delay(now) / kPageAtLeastCredit + std::max(queued(now) - kLongestOwnQueue, {}) / kPageBeyondThat;
+    return outside(now) / kPageAtLeastCredit + std::max(queued(now) - kLongestOwnQueue, {}) / kPageBeyondThat;
   }
 
   [[nodiscard]] Duration queued(Instant now) const { return is_fresh(now) ? get(queued_) : Duration{}; }
+  [[nodiscard]] Duration outside(Instant now) const { return is_fresh(now) ? get(outside_) : Duration{}; }
   [[nodiscard]] bool is_fresh(Instant now) const { return now - get(answered_at_) < kFreshFor; }
   [[nodiscard]] size_t earned(Instant now) const {
     const Duration unused = std::max(now - get(used_at_) - get(delay_), Duration{});
@@ -99,6 +103,7 @@ class DonorWindow {
 
   std::atomic<Duration> delay_{};
   std::atomic<Duration> queued_{};
+  std::atomic<Duration> outside_{};
   std::atomic<Instant> answered_at_{};
   std::atomic<Instant> prompt_at_{};
   std::atomic<size_t> earned_ = 0;

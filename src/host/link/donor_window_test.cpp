@@ -160,6 +160,19 @@ TEST(DonorWindow, ADonorThatStaysBehindGetsLessWorkAndOneThatPausesDoesNot) {
   EXPECT_GE(pausing.pages(now), 400);
 }
 
+TEST(DonorWindow, ALongWayWidensItAndALongWaitAtTheDonorDoesNot) {
+  DonorWindow distant;
+  DonorWindow behind;
+  Instant now{1h};
+  for (int round = 0; round < 20; ++round) {
+    now += 400ms;
+    distant.on_reply({.took = 400ms, .outside = 400ms}, /*is_needed=*/true, now);
+    behind.on_reply({.took = 400ms, .outside = 1ms}, /*is_needed=*/true, now);
+  }
+  EXPECT_GE(distant.pages(now), 99);
+  EXPECT_EQ(behind.pages(now), wire::kMaxPagesPerMessage);
+}
+
 TEST(DonorWindow, AnswersToRepeatsNeverShortenTheDelay) {
   DonorWindow window;
   const Instant now{1h};

@@ -49,7 +49,8 @@ inline DonorWindow::Reply bulk_reply(const Lane& lane, size_t pages, std::option
   return {.pages = pages,
           .took = std::max(now - sent.value_or(now), std::chrono::round<Duration>(lane.reply_times.on_link)),
           .queued = std::chrono::round<Duration>(lane.reply_times.queued),
-          .is_exact = sent && !was_repeated};
+          .is_exact = sent && !was_repeated,
+          .outside = std::chrono::round<Duration>(lane.reply_times.on_link + lane.reply_times.unread)};
 }
 
 }  // namespace farfence::host
