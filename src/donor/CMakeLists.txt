@@ -14,7 +14,7 @@ target_link_libraries(farfence_donor
 
 farfence_unit_test(donor_test
   SOURCES copier_test.cpp credit_test.cpp donor_test.cpp directory_test.cpp rescue_test.cpp
-    demand_test.cpp sync_source_test.cpp in_place_test.cpp readers_test.cpp streams_test.cpp
+    demand_test.cpp partners_test.cpp read_load_test.cpp sync_source_test.cpp in_place_test.cpp readers_test.cpp streams_test.cpp
     store/migration_test.cpp store/loss_log_test.cpp store/store_test.cpp store/tmpfs_medium_test.cpp
   LIBRARIES farfence_donor)
 farfence_fuzz_test(donor_fuzz SOURCES donor_fuzz.cpp LIBRARIES farfence_donor)

@@ -15,10 +15,10 @@ inline uint32_t to_kib(double bytes) { return static_cast<uint32_t>(std::clamp(b
 
 // Shares one direction of a link among the callers that move bulk pages over it. Rates are in bytes a second.
 //
-// Services' reads come off the top, then repair up to its share, and paging has the rest. Whatever a flow
-// moves beyond its budget is its debt, and its callers' credit falls as that grows. So they settle on equal
-// shares within a few messages, with nothing kept for each. Safe for any thread; only `spend` and `tick` take
-// a lock.
+// Services' reads come off the top. Repair has what they leave, but for a share that paging may claim.
+// Whatever a flow moves beyond its budget is its debt, and its callers' credit falls as that grows. So they
+// settle on equal shares within a few messages, with nothing kept for each. Safe for any thread; only `spend`
+// and `tick` take a lock.
 class CreditPool {
  public:
   explicit CreditPool(double link_rate);
@@ -31,13 +31,16 @@ class CreditPool {
   void spend_on_batch_miss(const CallerId& caller, size_t bytes, Instant now);
   void spend_urgent(size_t bytes) { urgent_bytes_.fetch_add(bytes, std::memory_order_relaxed); }
   [[nodiscard]] double share(Flow flow) const { return accounts_[static_cast<size_t>(flow)].share; }
-  // While several callers page, their bursts can coincide. No more bulk is to move before this, so that they
-  // wait in the donor's socket, and not on the link in front of demand reads.
+  // While several callers move bulk, their bursts can coincide. No more bulk is to move before this, so that
+  // they wait in the donor's socket, and not on the link in front of demand reads.
   [[nodiscard]] Instant busy_until() const { return busy_until_.load(std::memory_order_relaxed); }
+  // For how long services' reads and repair have filled the link, in all.
+  [[nodiscard]] double seconds_before_paging() const { return seconds_before_paging_; }
   void tick(Instant now);
 
  private:
   struct Account {
+    double rate = 0;  // Lately.
     double budget = 0;
     double debt = 0;  // In bytes.
     CallerId last_caller{};
@@ -46,16 +49,17 @@ class CreditPool {
   };
 
   void charge(const CallerId& caller, Flow flow, size_t bytes, Instant now);
-  void advance(size_t repair_bytes, Instant now);
+  void advance(Flow flow, size_t bytes, Instant now);
+  [[nodiscard]] bool is_shared(Instant now) const;
 
   std::atomic<double> link_rate_;
   std::atomic<uint64_t> urgent_bytes_ = 0;
   std::atomic<uint64_t> unspent_batch_bytes_ = 0;
   std::atomic<Instant> busy_until_{};
+  std::atomic<double> seconds_before_paging_ = 0;
   std::mutex mutex_;
   std::array<Account, 2> accounts_;
   double urgent_rate_ = 0;
-  double repair_rate_ = 0;
   Instant updated_{};
 };
 

@@ -69,24 +69,37 @@ TEST_F(CreditTest, WhatModestCallersLeaveGoesToTheRest) {
   EXPECT_NEAR(movers[1].rate, 0.65, 0.02);
 }
 
-TEST_F(CreditTest, RepairKeepsItsShareAgainstAFleetOfWriters) {
+TEST_F(CreditTest, RepairAndAFleetOfWritersBothKeepTheirShares) {
   movers.assign(300, {Flow::paging, 1});
   movers.push_back({Flow::repair, 1});
   run();
+  EXPECT_NEAR(total(Flow::repair), 0.4, 0.02);
+  EXPECT_NEAR(total(Flow::paging), 0.35, 0.02);
+  run(0.25);
   EXPECT_NEAR(total(Flow::repair), 0.35, 0.02);
-  EXPECT_NEAR(total(Flow::paging), 0.4, 0.02);
+  EXPECT_NEAR(total(Flow::paging), 0.15, 0.02);
 }
 
-TEST_F(CreditTest, RepairAloneLeavesHalfTheLink) {
+TEST_F(CreditTest, ALoneWriterThatBeginsDuringARepairGetsItsShare) {
   movers.assign(39, {Flow::repair, 1});
   run();
-  EXPECT_NEAR(total(Flow::repair), 0.5, 0.01);
+  movers.push_back({Flow::paging, 1});
+  run();
+  EXPECT_NEAR(total(Flow::paging), 0.5, 0.02);
+}
+
+TEST_F(CreditTest, RepairAloneTakesWhatServicesLeave) {
+  movers.assign(39, {Flow::repair, 1});
+  run();
+  EXPECT_NEAR(total(Flow::repair), 0.8, 0.01);
+  run(0.25);
+  EXPECT_NEAR(total(Flow::repair), 0.55, 0.01);
 }
 
 TEST_F(CreditTest, RepairThatLosesTimeOnItsPathStillRampsUpToItsShare) {
   movers = {{Flow::repair, 1, 0.6}};
   run();
-  EXPECT_NEAR(movers[0].credit, 0.5, 0.01);
+  EXPECT_NEAR(movers[0].credit, 0.8, 0.01);
 }
 
 TEST_F(CreditTest, OnlyTheBurstsOfSeveralCallersAreHeld) {

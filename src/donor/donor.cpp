@@ -165,6 +165,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
   const Address address = exchange.address_of(beat->listens_at);
 
   Demand::Extents others;
+  wire::PartnerTags closest_partners{};
   if (beat->role == wire::Role::host) {
     ++host_heartbeats_;
     const auto last = sightings_.find(caller);
@@ -179,6 +180,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
     progress_.note(caller, beat->unsafe_extents, beat->copies_repaired, exchange.now, beat->missing_thirds);
     if (beat->awaits_donor != 0) progress_.note_waiting(caller, exchange.now);
     others = demand_.note(caller, *beat, store_.count_copies(caller), exchange.now);
+    closest_partners = partners_.note(caller, beat->partners);
     taker_.hosts_wants.note(caller, beat->wanted, exchange.now);
     if (beat->extents != wire::kNotCounted) reservations_.note(caller, exchange.header.id, beat->reserved);
     directory_.on_introduction(beat->other_donor);
@@ -212,6 +214,8 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
   info.others_thirds = others.thirds;
   info.others_wanted = taker_.wanted(exchange.now, caller);
   info.repairs_due = others.hosts_to_repair;
+  info.closest_partners = closest_partners;
+  info.read_load = read_load_.for_hosts();
   exchange.wants_tick = directory_.next_due() <= exchange.now;
   return exchange.send(exchange.begin_reply(listing.addresses.size())
                            .put(info)
@@ -443,6 +447,7 @@ void Donor::keep_up(Instant now) {
   listening_.note(now);
   inbound_.tick(now);
   outbound_.tick(now);
+  read_load_.note(services_readers.seconds(), outbound_.seconds_before_paging(), now);
   review_ended_boots(now);
   make_room_for_owners(now);
   demand_.tick(now);
@@ -524,6 +529,7 @@ void Donor::drop_owner(const CallerId& id, Instant now) {
   sightings_.forget(id);
   progress_.forget(id, now);
   demand_.forget(id);
+  partners_.forget(id);
   reservations_.forget(id);
   frees_.forget(id);
 }

@@ -5,6 +5,8 @@
 #include "donor/demand.h"
 #include "donor/frees.h"
 #include "donor/listening.h"
+#include "donor/partners.h"
+#include "donor/read_load.h"
 #include "donor/refused_hosts.h"
 #include "donor/rescuer.h"
 #include "donor/reservations.h"
@@ -137,6 +139,8 @@ class Donor {
   RefusedHosts refused_hosts_;
   RefusedHosts refused_donors_;
   Demand demand_;
+  Partners partners_;
+  ReadLoad read_load_;
   Reservations reservations_{store_};
   HostProgress progress_;
   Taker taker_{config_.failure_domain, store_, progress_, syncer_};

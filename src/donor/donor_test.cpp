@@ -325,7 +325,7 @@ TEST_F(DonorTest, SyncsGoByRankAndPullsKeepToTheirCredit) {
   run_for(10s, 20);
   EXPECT_EQ(header_of(replies.at(0)).id, last_id);
   for (size_t index = 1; index < 10; ++index) EXPECT_GT(header_of(replies.at(index)).id, last_id - 10);
-  EXPECT_NEAR(20 * kExtentBytes * 8 / to_seconds(now - start), 0.45 * 25e9, 0.05 * 25e9);
+  EXPECT_NEAR(20 * kExtentBytes * 8 / to_seconds(now - start), 0.75 * 25e9, 0.05 * 25e9);
 }
 
 TEST_F(DonorTest, DonorsFindEachOtherAndAForgottenOneStaysOut) {

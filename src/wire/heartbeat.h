@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "base/time.h"
 #include "wire/losses.h"
+#include "wire/partners.h"
 #include "wire/reserved.h"
 #include "wire/transport.h"
 #include "wire/wanted.h"
@@ -21,6 +22,7 @@ inline constexpr Duration kHostAwayAfter = 10s;
 enum class Role : uint32_t { host, donor };
 
 inline constexpr uint64_t kNotCounted = UINT32_MAX;
+inline constexpr int kFullLoad = 1000;
 
 // The run that has most of a host's room, committed or reserved. Only people read it.
 struct Holder {
@@ -55,6 +57,7 @@ struct Heartbeat {
   Holder largest;               // Hosts.
   Wanted wanted;                // Hosts: on this donor.
   uint64_t identity = 0;        // Donors: see DonorInfo.
+  Partners partners{};          // Hosts: of their copies on this donor.
 };
 
 struct Farewell {
@@ -93,6 +96,8 @@ struct DonorInfo {
   Wanted others_wanted;  // Here, by other hosts and for rescues.
   // Not zero if a store has been lost, and some other host has not said since that all its extents are safe.
   uint64_t repairs_due = 0;
+  PartnerTags closest_partners{};  // By all hosts' heartbeats.
+  uint64_t read_load = 0;          // Up to about kFullLoad. Zero if it does not say.
 };
 
 constexpr uint32_t digest_of(std::string_view text) {

@@ -58,6 +58,16 @@ void DonorWatch::note_slow(DonorIndex donor, Instant now) {
     note_late(donor);
 }
 
+// In proportion to the difference, so that the fleet settles. With a steeper slope it would swing, and with
+// this one a donor keeps a quarter of its excess: journal/no-hot-donor.md.
+double DonorWatch::part_to_shed(DonorIndex donor, DonorIndex other) const {
+  constexpr double kSlope = 6;
+  constexpr double kSlightLoad = 0.1 * wire::kFullLoad;
+  const double own = signals_[donor].read_load;
+  const double others = signals_[other].read_load;
+  return others == 0 || own <= others ? 0 : kSlope * (own - others) / (own + others + kSlightLoad);
+}
+
 void DonorWatch::note_forgery(DonorIndex donor) {
   const std::lock_guard lock(state_.mutex);
   if (std::exchange(state_.view[donor].forged, true)) return;
@@ -272,6 +282,7 @@ void DonorWatch::on_heartbeat(DonorIndex index, const wire::DonorInfo& info, uin
   state_.update(index, view);
 
   Donor& donor = donors_[index];
+  signals_[index].read_load = std::min<uint64_t>(info.read_load, wire::kFullLoad);
   signals_[index].round_trip = donor.pulse.round_trip();
   signals_[index].least_round_trip = donor.pulse.least_round_trip();
   signals_[index].suspicion = Suspicion::none;

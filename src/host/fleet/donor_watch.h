@@ -57,6 +57,7 @@ class DonorWatch final : private Trials::Surroundings {
     const auto distance = static_cast<uint64_t>(round_trip(donor) / kDistant);
     return 2 * static_cast<int>(std::bit_width(distance)) + int{suspected(donor)};
   }
+  [[nodiscard]] double part_to_shed(DonorIndex donor, DonorIndex other) const;
   [[nodiscard]] Duration round_trip(DonorIndex donor) const { return signals_[donor].round_trip; }
   [[nodiscard]] Duration least_round_trip(DonorIndex donor) const { return signals_[donor].least_round_trip; }
 
@@ -107,6 +108,7 @@ class DonorWatch final : private Trials::Surroundings {
   struct Signals {
     std::atomic<Suspicion> suspicion = Suspicion::none;
     std::atomic<bool> replied = false;  // To a read or write, since it was last suspected or asked.
+    std::atomic<uint32_t> read_load = 0;
     std::atomic<Duration> round_trip{};
     std::atomic<Duration> least_round_trip{};
     std::atomic<Instant> slow_since = kNever;  // It has answered no read since one was slow then.

@@ -96,6 +96,9 @@ bool Fleet::may_read_again(DonorIndex donor, Repeat repeat, Instant now) {
   return watch.may_read_again(donor, repeat, now);
 }
 int Fleet::reluctance_to_read(DonorIndex donor) const { return watch.reluctance_to_read(donor); }
+double Fleet::part_to_shed(DonorIndex donor, DonorIndex other) const {
+  return watch.part_to_shed(donor, other);
+}
 Duration Fleet::round_trip(DonorIndex donor) const { return watch.round_trip(donor); }
 Duration Fleet::least_round_trip(DonorIndex donor) const { return watch.least_round_trip(donor); }
 void Fleet::count_committed(int64_t change) {
@@ -197,7 +200,8 @@ void Fleet::Parts::send_heartbeat(DonorIndex donor, const wire::Reserved& reserv
           .missing_thirds = static_cast<uint64_t>(state.thirds.missing),
           .reserved = reserved,
           .largest = holders.empty() ? wire::Holder() : std::ranges::max(holders, {}, &wire::Holder::extents),
-          .wanted = wants.tell(donor)});
+          .wanted = wants.tell(donor),
+          .partners = placer.partners_of(donor)});
 }
 
 void Fleet::on_reply(Address from, Bytes message, Instant now) {
@@ -261,6 +265,7 @@ void Fleet::Parts::on_heartbeat(DonorIndex asked, const wire::Header& header, wi
       .own_reserved = info->callers_reserved,
       .others_largest = info->others_largest,
       .others_wanted = info->others_wanted,
+      .closest_partners = info->closest_partners,
       .repairs_due = info->repairs_due != 0,
       .others_repair = info->others_unsafe_extents != 0,
       .own_copies = info->callers_copies + unseen,

@@ -109,6 +109,8 @@ class Fleet {
   // Of equally good copies, the one with the least is read. It is 0 for a prompt donor, rises with each
   // doubling of a long round trip, and by less with suspicion. It stays below 256.
   [[nodiscard]] int reluctance_to_read(DonorIndex donor) const;
+  // Of the reads that are this donor's by lot, the part that should go to the other, since that is less busy.
+  [[nodiscard]] double part_to_shed(DonorIndex donor, DonorIndex other) const;
   [[nodiscard]] Duration round_trip(DonorIndex donor) const;
   [[nodiscard]] Duration least_round_trip(DonorIndex donor) const;
 

@@ -12,6 +12,7 @@
 #include "host/link/outgoing.h"
 #include "host/state/recorded_count.h"
 #include "host/state/records.h"
+#include "wire/partners.h"
 
 namespace farfence::host {
 
@@ -27,6 +28,7 @@ struct LastWord {
   wire::Reserved own_reserved;
   wire::Holders others_largest{};
   wire::Wanted others_wanted;
+  wire::PartnerTags closest_partners{};
   bool repairs_due = false;
   bool others_repair = false;  // Other hosts have extents that lack two complete copies.
   uint32_t own_copies = 0;     // With those that it may have granted since.

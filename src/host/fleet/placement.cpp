@@ -108,6 +108,9 @@ tl::expected<DonorIndex, channel::Refusal> place(const FleetView& fleet, const P
     const auto best = std::ranges::find_first_of(*request.preferred, candidates);
     if (best != request.preferred->end()) return *best;
   }
+  for (const size_t fewest = (candidates.size() + 1) / 2; const DonorIndex partner : request.close_partners) {
+    if (candidates.size() > fewest) std::erase(candidates, partner);
+  }
   std::swap(candidates.front(), candidates[random() % candidates.size()]);
   if (candidates.size() == 1) return candidates.front();
   const DonorIndex rival = candidates[1 + random() % (candidates.size() - 1)];

@@ -46,7 +46,9 @@ struct PlacementRequest {
   bool sound_only = false;                                   // Otherwise an ailing donor is the last resort.
   std::span<const DonorIndex> only;                          // If there are any, no other will do.
   std::optional<DonorList> preferred;  // If the extent is kept with a group: its donors, the best first.
-  bool is_new = false;                 // The extent is not yet committed.
+  // Those that share most with the holders already, the closest first. Up to half of the choice is left out.
+  std::vector<DonorIndex> close_partners;
+  bool is_new = false;  // The extent is not yet committed.
   wire::Need need = wire::Need::further;
   bool despite_drain = false;
   bool in_reach_only = false;  // None that is cut off will do.
