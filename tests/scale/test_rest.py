@@ -42,3 +42,11 @@ def test_second_reads_do_not_keep_up_an_overload():
                     limit="12s")
     assert outcome["rates_after"][0] <= 1.3 * outcome["rate_before"], outcome
     assert_at_rest(outcome, outcome["rate_before"])
+
+
+def test_a_donor_that_falls_behind_gets_fewer_writes_and_is_seldom_gone_around():
+    """Two of ten can take a third of their share of the writes. The fleet has 1,280 extents."""
+    outcome = upset("overload", hosts=30, donors=10, processes=8, donors_cores=0.5, hosts_cores=1, hosts_keep=1,
+                    weak_donors=2, donors_keep=0.15, writes=1000, latency="1ms", settle="60s", lasts="15s", limit="6s")
+    assert outcome["mean_single_extents_during"] < 180 and outcome["write_p99_during"] < 0.35, outcome
+    assert_at_rest(outcome, outcome["rate_before"])

@@ -38,6 +38,24 @@ def test_neither_scans_nor_the_start_of_a_repair_queue_before_services_at_a_full
     assert outcome["steady_p99_us"] <= 100 and outcome["after"]["worst_second_access_p99_us"] <= 70
 
 
+def test_no_two_modelled_donors_share_much_more_than_the_mean():
+    """The mean pair shares six groups. By chance alone, the closest would share over twice as many."""
+    closest = [model("kill", seed=seed, hosts=30, donors=16, processes=24, stored="2880M", group_extents=8, faults=0,
+                     writing_scans=0, reading_scans=0, limit="0s")["before"]["closest_pair"] for seed in (1, 2, 3)]
+    assert sum(closest) / 3 < 1.7, closest
+
+
+def test_modelled_services_lean_away_from_a_busy_donor_and_do_not_swing_back():
+    def excess(warm_up):
+        """Of the busiest donor over the mean, in three fleets together."""
+        misses = [model("kill", seed=seed, hosts=5, donors=10, processes=16, stored="2G", link="1Gbit", faults=10000,
+                        skewed=True, settle="300s", writing_scans=0, reading_scans=0, warm_up=warm_up,
+                        limit="0s")["before"]["donor_misses"] for seed in (1, 2, 3)]
+        return sum(most / mean - 1 for least, mean, most in misses)
+
+    assert max(excess("12s"), excess("15s")) < 0.6 * excess("0s")
+
+
 def test_300_modelled_hosts_fill_a_new_donor_and_then_stop():
     outcome = model("join", hosts=300, donors=40, stored="2G", writing_scans=0, reading_scans=0, faults=0)
     assert outcome["finished"] and outcome["single_copy_bytes"] == 0
@@ -64,14 +82,16 @@ def test_a_modelled_repair_makes_second_copies_before_third_ones(three_copies, d
 def test_the_modelled_repair_of_one_large_group_keeps_to_the_sizing_rule():
     outcome = model("kill", hosts=1, donors=20, processes=10, stored="2G", writing_scans=0, reading_scans=0)
     assert outcome["finished"] and outcome["last_donor_bytes"] >= 2 << 30
-    assert outcome["seconds"] <= 3 + (2 << 30) * 8 / (0.3 * 2e9)
+    assert outcome["seconds"] <= 3.3 + (2 << 30) * 8 / (0.7 * 2e9)
 
 
 def test_a_modelled_repair_that_needs_moves_keeps_to_the_sizing_rule():
-    outcome = model("kill", hosts=2, donors=9, racks=3, earlier_deaths=1, stored="8G", link="25Gbit",
-                    processes=24, writing_scans=0, reading_scans=0)
-    assert outcome["finished"] and outcome["copied_bytes"] > 1.1 * outcome["last_donor_bytes"]
-    assert outcome["seconds"] <= 3 + 2 * outcome["last_donor_bytes"] * 8 / (0.3 * 25e9 * 2)
+    """Whether it does depends on where the groups happen to lie."""
+    outcomes = [model("kill", seed=seed, hosts=2, donors=9, racks=3, earlier_deaths=1, stored="8G", link="25Gbit",
+                      processes=24, writing_scans=0, reading_scans=0) for seed in range(1, 7)]
+    assert any(outcome["copied_bytes"] > 1.1 * outcome["last_donor_bytes"] for outcome in outcomes)
+    for outcome in outcomes:
+        assert outcome["finished"] and outcome["seconds"] <= 3 + 2 * outcome["last_donor_bytes"] * 8 / (0.3 * 25e9 * 2)
 
 
 def test_a_fleet_survives_a_donor():

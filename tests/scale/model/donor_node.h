@@ -19,6 +19,7 @@ class DonorNode final : private Task, private Socket, private donor::Responder {
   [[nodiscard]] Duration worked() const {
     return readers_.worked + control_.worked + bulk_.threads.worked + caller_.threads.worked;
   }
+  [[nodiscard]] uint64_t pages_pulled() const { return donor_->report().pages_pulled; }
   void forget(const DonorNode& dead) { donor_->forget_donor(dead.node.address()); }
   // With its store.
   void restart();

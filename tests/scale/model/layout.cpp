@@ -8,14 +8,15 @@ namespace {
 
 using Pair = std::pair<Address, Address>;
 
+Pair pair_of(const host::ExtentMap& map, Extent extent) {
+  const host::Copies order = map.read_order(extent);
+  return std::minmax(map.view()[order.at(0).donor()].address, map.view()[order.at(1).donor()].address);
+}
+
 std::set<Pair> pairs_of(const host::ExtentMap& map) {
   std::set<Pair> pairs;
   if (map.wanted() > 2) return pairs;
-  for (const Extent extent : map.open_extents()) {
-    const host::Copies order = map.read_order(extent);
-    pairs.insert(
-        std::minmax(map.view()[order.at(0).donor()].address, map.view()[order.at(1).donor()].address));
-  }
+  for (const Extent extent : map.open_extents()) pairs.insert(pair_of(map, extent));
   return pairs;
 }
 
@@ -38,6 +39,18 @@ double busiest_donor(const std::vector<Process*>& processes, double donors) {
           process->misses_per_second / process->extents();
   }
   return std::ranges::max(std::views::values(misses)) / (total / donors);
+}
+
+double closest_pair(const std::vector<Process*>& processes, double all_pairs) {
+  std::map<Pair, double> shared;
+  double total = 0;
+  for (Process* process : processes) {
+    for (const Extent extent : process->map().open_extents()) {
+      ++shared[pair_of(process->map(), extent)];
+      ++total;
+    }
+  }
+  return std::ranges::max(std::views::values(shared)) / (total / all_pairs);
 }
 
 }  // namespace
@@ -79,6 +92,7 @@ Layout layout_of(World& world) {
           .worst_hit = hits.empty() ? 0 : std::ranges::max(shares),
           .largest_hit = pairs_of_largest / count_of_largest / all_pairs,
           .busiest_donor = busiest_donor(processes, donors),
+          .closest_pair = closest_pair(processes, all_pairs),
           .triples = triples / std::max(count_with_three, 1.0)};
 }
 

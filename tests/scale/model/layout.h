@@ -11,6 +11,7 @@ struct Layout {
   double worst_hit = 0;      // The worst pair.
   double largest_hit = 0;    // The mean, of the processes within a tenth of the largest size.
   double busiest_donor = 0;  // Its misses over the mean, after skew_misses.
+  double closest_pair = 0;   // The most that two donors share, over the mean.
   double triples = 0;        // Of donors, for the mean process with three copies.
 };
 

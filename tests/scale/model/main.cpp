@@ -127,7 +127,7 @@ class Observer {
     misses_ += paging.misses;
     worst_access_p99_ = std::max(worst_access_p99_, access_p99(paging.misses));
     worst_p99 = std::max(worst_p99, paging.faults.quantile(0.99));
-    longest_write = std::max(longest_write, paging.longest_write);
+    longest_write = std::max(longest_write, paging.writes.longest());
     reset();
   }
 
@@ -156,6 +156,7 @@ Json describe_layout(World& world) {
           {"worst_hit_percent", rounded(100 * layout.worst_hit)},
           {"largest_hit_percent", rounded(100 * layout.largest_hit)},
           {"busiest", rounded(layout.busiest_donor)},
+          {"closest_pair", rounded(layout.closest_pair)},
           {"triples", rounded(layout.triples)},
           {"emptiest", rounded(world.loads().front())},
           {"fullest", rounded(world.loads().back())}};
@@ -223,7 +224,8 @@ Json run(const std::string& change, const WorldOptions& options, Duration limit)
   world.run_for(options.warm_up);
   Observer steady(world);
   steady.run_until([] { return false; }, 1s);
-  const Json before = steady.summary();
+  Json before = steady.summary();
+  before["closest_pair"] = rounded(layout_of(world).closest_pair);
   print(before);
   const uint64_t last_donor_bytes = world.next_victim().store.committed_extents() * kExtentBytes;
   const uint64_t copies_before = world.copies_made();
@@ -298,6 +300,7 @@ int main(int argc, char** argv) try {
   app.add_option("--rewriting-scans", options.rewriting_scans, "On each host");
   app.add_flag("--skewed", options.skewed, "Processes share the faults by Zipf's law, so hosts differ too");
   app.add_option("--faults", options.faults_per_second, "A second, on each host");
+  app.add_option("--writes", options.writes_per_second, "Of scattered pages, a second, on each host");
   app.add_option("--changes", changes, "For age: deaths and drains. These are a year's");
   app.add_option("--scatter-up-to", options.fleet.scatters_up_to, "As the host's setting");
   app.add_option("--group-extents", options.fleet.group_extents, "Scale it with --stored")
@@ -315,6 +318,8 @@ int main(int argc, char** argv) try {
       ->check(CLI::PositiveNumber);
   app.add_option("--weak-donors", upset.weak_donors, "For overload: how many lose time. By default, all");
   app.add_option("--hosts-keep", upset.hosts_keep, "Likewise")->check(CLI::PositiveNumber);
+  app.add_option("--stolen", upset.stolen, "For overload: the part of the time for which those nodes pause")
+      ->check(CLI::Range(0.0, 0.9));
   app.add_flag("--uneven", options.uneven, "Processes' sizes are log-normal, up to 7.5 groups");
   app.add_flag("--hasten", options.haste.on,
                "Page in long messages, but for the twentieth of each second that is timed");

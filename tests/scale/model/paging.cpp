@@ -95,7 +95,8 @@ void Flow::receive(const Arrival& arrival, Instant now) {
   if (arrival.traffic == Traffic::bulk) {
     const Request* asked = number < first_id_ ? nullptr : &requests_[number - first_id_];
     const Duration took = std::max(asked != nullptr ? now - asked->asked_at : Duration{}, arrival.on_the_way);
-    on_reply(donor, {header.count, took, arrival.queued, asked != nullptr && asked->asked_at == asked->began},
+    const bool is_exact = asked != nullptr && asked->asked_at == asked->began;
+    on_reply(donor, {header.count, took, arrival.queued, is_exact, arrival.on_the_way + (now - arrival.at)},
              now);
   }
   if (number < first_id_) return;
@@ -123,6 +124,7 @@ Scan::Scan(HostNode& host, Process& process, Direction direction, Paging& paging
 }
 
 size_t Scan::pages_per_message(Instant now) const {
+  if (scattered_rate_ != 0) return 1;
   return paging_.haste.joins_messages(now) ? wire::kMaxPagesPerMessage
                                            : host_.link.pages_per_message(direction_, now);
 }
@@ -155,7 +157,7 @@ bool Scan::has_turn(Instant now) {
 
 Instant Scan::step(Instant now) {
   if (now >= first_due_) first_due_ = repeat_overdue(now);
-  while (has_room() && has_turn(now)) {
+  while (has_room() && now >= next_write_ && has_turn(now)) {
     const size_t turn = direction_ == Direction::in
                             ? host_.link.plan_turn(turn_, kQueuedPages, host::Rank::batch, now)
                             : pages_per_message(now);
@@ -167,8 +169,11 @@ Instant Scan::step(Instant now) {
     share_.use(request.parts = uint64_t{count} * host::FlowShare::part_of_one_in(share));
     send_request(request, now);
     next_page_ = (next_page_ + count) % (process_.extents() * kExtentPages);
+    if (scattered_rate_ == 0) continue;
+    next_page_ = dice_.below(process_.extents() * kExtentPages);
+    next_write_ = now + Duration(std::llround(-1e9 * std::log1p(-dice_.fraction()) / scattered_rate_));
   }
-  return has_room() ? std::min(next_turn(), first_due_) : first_due_;
+  return has_room() ? std::min(std::max(next_turn(), next_write_), first_due_) : first_due_;
 }
 
 Instant Scan::repeat_overdue(Instant now) {
@@ -221,11 +226,15 @@ void Scan::send_write(Request& request, Instant now) {
     request.due = std::max(
         request.due, now + host::resend_write_again_after(now - request.began, delay_of(copy.donor(), now)));
   }
+  if (process_.map().donors().any_avoided(process_.map().write_targets(extent))) await_other_donors(extent);
   if (!donors.empty())
     return host_.link.book(turn_, {direction_, host::Rank::batch, request.pages.count, donors}, now);
   request.due = now + kBlockedPoll;
   on_answer(request, now);  // Those that have not answered may be targets no more.
-  if (request.due == kNever) return;
+  if (request.due != kNever) await_other_donors(extent);
+}
+
+void Scan::await_other_donors(Extent extent) {
   process_.map().note_waiter(extent, host::Waiter::write);
   if (process_.map().has_changed()) process_.wake();
 }
@@ -242,7 +251,7 @@ void Scan::on_answer(Request& request, Instant now) {
     process_.map().note_write(first_page_of(extent), targets);
     if (process_.map().has_changed()) process_.wake();
     paging_.pages_written += request.pages.count;
-    paging_.longest_write = std::max(paging_.longest_write, now - request.began);
+    paging_.writes.record(now - request.began);
   }
   request.due = kNever;
   in_flight_ -= request.pages.count;

@@ -28,7 +28,7 @@ struct Paging {
   Haste haste;
   Histogram faults;  // From the request to the reply.
   Histogram misses;  // The same, with all the time on the host.
-  Duration longest_write{};
+  Histogram writes;
   uint64_t pages_read = 0;
   uint64_t pages_written = 0;
 };
@@ -86,6 +86,8 @@ class Scan final : public Flow {
     reader.partner_ = this;
     next_page_ = reader.next_page_;
   }
+  // It is then no scan, but a service that writes single pages anywhere, so many a second if it can.
+  void scatter(double rate) { scattered_rate_ = rate; }
 
  private:
   Instant step(Instant now) override;
@@ -103,11 +105,14 @@ class Scan final : public Flow {
   void send_request(Request& request, Instant now);
   void send_read(Request& request, Instant now);
   void send_write(Request& request, Instant now);
+  void await_other_donors(Extent extent);
 
   Process& process_;
   host::Direction direction_;
   Page next_page_;
   host::FlowShare share_{host_.link, direction_};
+  double scattered_rate_ = 0;
+  Instant next_write_{};
   size_t in_flight_ = 0;
   uint64_t pages_done_ = 0;
   Scan* partner_ = nullptr;

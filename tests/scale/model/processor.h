@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <random>
 #include <vector>
 
 #include "base/dice.h"
@@ -58,7 +59,8 @@ class Threads {
 // period, as in a cgroup, and all that it receives waits its turn in one socket.
 class Processor final : private Task {
  public:
-  Processor(Timeline& timeline, uint64_t seed) : Task(timeline), phase_(scramble(seed) % kPeriod.count()) {}
+  Processor(Timeline& timeline, uint64_t seed)
+      : Task(timeline), phase_(scramble(seed) % kPeriod.count()), random_(seed) {}
 
   [[nodiscard]] bool is_limited() const { return cores != 0; }
   [[nodiscard]] bool has_backlog() const { return waiting_.size() > 1; }
@@ -68,6 +70,7 @@ class Processor final : private Task {
 
   void spend(Duration work, Instant now) {
     if (!is_limited()) return;
+    suffer_theft(now);
     spent_until_ = std::max(spent_until_, start_of_period(now)) + std::chrono::round<Duration>(work / cores);
     free_at_ = std::max(std::max(free_at_, now) + work, start_of_period(spent_until_));
   }
@@ -77,6 +80,7 @@ class Processor final : private Task {
   }
 
   double cores = 0;
+  double stolen = 0;  // The part of the time for which a limited node stands still anyway, in pauses.
 
  private:
   static constexpr Duration kPeriod = 100ms;
@@ -86,12 +90,27 @@ class Processor final : private Task {
     return time - (time.time_since_epoch() + phase_) % kPeriod;
   }
 
+  // As by a hypervisor. Half of the pauses are under 4 ms, and one in a hundred is over 80.
+  void suffer_theft(Instant now) {
+    if (stolen == 0) next_pause_ = now;
+    while (next_pause_ < now) {
+      const double pause = std::min(std::lognormal_distribution(std::log(4e6), 1.3)(random_), 4e8);
+      next_pause_ += Duration(std::llround(pause));
+      free_at_ = std::max(free_at_, next_pause_);
+      next_pause_ +=
+          Duration(std::llround(std::exponential_distribution(stolen / (1 - stolen) / 9e6)(random_)));
+    }
+  }
+
   Instant step(Instant now) override {
+    suffer_theft(now);
     for (; !waiting_.empty() && now >= free_at_; waiting_.pop_front()) waiting_.front()->happen(now);
     return waiting_.empty() ? kNever : free_at_;
   }
 
   Duration phase_;
+  std::mt19937_64 random_;
+  Instant next_pause_{};
   std::deque<scale::Event*> waiting_;
   Instant spent_until_{};  // The work so far is its part of the time until then.
   Instant free_at_{};

@@ -14,24 +14,48 @@ double rate_over(World& world, Duration time) {
   return std::round(static_cast<double>(world.network.messages - before) / to_seconds(time));
 }
 
+uint64_t bytes_pulled(const World& world) {
+  uint64_t pages = 0;
+  for (const DonorNode& donor : world.donors) pages += donor.pages_pulled();
+  return pages * kPageBytes;
+}
+
 }  // namespace
 
 nlohmann::ordered_json recover_from(const std::string& kind, const Upset& upset, const WorldOptions& options,
                                     Duration limit) {
   nlohmann::ordered_json outcome{{"seed", options.seed}};
   World world(options, kind == "start" ? Duration{} : kStartUp);
+  world.run_for(options.settling);
+  if (options.writes_per_second > 0) world.grant_empty_copies();
   world.start_paging();
   if (kind != "start") {
     world.run_for(kSpell);
     outcome["rate_before"] = rate_over(world, kSpell);
-    if (kind == "overload") world.ration_cores(upset.donors_keep, upset.hosts_keep, upset.weak_donors);
+    if (kind == "overload")
+      world.ration_cores(upset.donors_keep, upset.hosts_keep, upset.weak_donors, upset.stolen);
     for (DonorNode& donor : world.donors) donor.node.dead = kind == "restart";
     const uint64_t copies = world.copies_made();
+    const uint64_t pulled = bytes_pulled(world);
+    const uint64_t granted = world.copies_granted();
     world.paging = {};
-    outcome["rate_during"] = rate_over(world, upset.lasts);
+    const uint64_t messages = world.network.messages;
+    double single = 0;
+    constexpr int kLooks = 100;
+    for (int look = 0; look < kLooks; ++look) {
+      world.run_for(upset.lasts / kLooks);
+      for (const HostNode& host : world.hosts)
+        single += static_cast<double>(host.fleet.sums().single) / kLooks;
+    }
+    outcome["rate_during"] =
+        std::round(static_cast<double>(world.network.messages - messages) / to_seconds(upset.lasts));
+    outcome["mean_single_extents_during"] = single;
+    outcome["spare_copies_during"] = world.copies_granted() - granted;
     outcome["copies_during"] = world.copies_made() - copies;
+    outcome["pulled_bytes_during"] = bytes_pulled(world) - pulled;
     outcome["pages_written_during"] = world.paging.pages_written;
-    outcome["longest_write_during"] = to_seconds(world.paging.longest_write);
+    outcome["write_p99_during"] = to_seconds(world.paging.writes.quantile(0.99));
+    outcome["longest_write_during"] = to_seconds(world.paging.writes.longest());
     outcome["donors_shunned_during"] = world.donors_shunned();
     world.ration_cores(1, 1);
     for (DonorNode& donor : world.donors) {

@@ -13,6 +13,7 @@ struct Upset {
   double donors_keep = 0.1;
   size_t weak_donors = SIZE_MAX;  // The others keep all.
   double hosts_keep = 0.1;
+  double stolen = 0;  // From those donors and from all hosts. See Processor.
 };
 
 // From an "overload", a "start" of all hosts at once, or a "restart" of all donors. It is watched for `limit`

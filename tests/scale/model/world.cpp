@@ -46,10 +46,14 @@ World::World(const WorldOptions& options, Duration hosts_start_over)
   if (options.processes != 0) start_processes();
 }
 
-void World::ration_cores(double of_donors, double of_hosts, size_t most) {
+void World::ration_cores(double of_donors, double of_hosts, size_t most, double stolen) {
+  const auto ration = [&](Node& node, double cores) {
+    node.processor.cores = cores;
+    node.processor.stolen = stolen;
+  };
   for (DonorNode& donor : donors | std::views::take(std::min(most, donors.size())))
-    donor.node.processor.cores = of_donors * options_.donors_cores;
-  for (HostNode& host : hosts) host.node.processor.cores = of_hosts * options_.hosts_cores;
+    ration(donor.node, of_donors * options_.donors_cores);
+  for (HostNode& host : hosts) ration(host.node, of_hosts * options_.hosts_cores);
 }
 
 void World::grant_empty_copies() {
@@ -120,6 +124,8 @@ void World::start_paging() {
       Scan& reader = add_scan(scanners, host::Direction::in);
       if (scan >= options_.reading_scans) add_scan(scanners, host::Direction::out).follow(reader);
     }
+    for (size_t process = 0; options_.writes_per_second > 0 && process < options_.processes; ++process)
+      add_scan(process, host::Direction::out).scatter(options_.writes_per_second / options_.processes);
     std::vector<double> rates;
     for (const Process& process : host.processes)
       rates.push_back(options_.faults_per_second * weight_of(process) / weight_of_a_host);
@@ -198,6 +204,12 @@ uint64_t World::donors_shunned() const {
   for (const HostNode& host : hosts)
     count += std::max<ptrdiff_t>(live - std::ranges::count_if(host.fleet.view(), &host::DonorView::sound), 0);
   return count;
+}
+
+uint64_t World::copies_granted() const {
+  uint64_t copies = 0;
+  for (const DonorNode& donor : donors) copies += donor.store.grants;
+  return copies;
 }
 
 uint64_t World::copies_made() const {

@@ -12,6 +12,7 @@ struct WorldOptions {
   uint32_t reading_scans = 2;
   uint32_t rewriting_scans = 1;
   uint32_t writing_scans = 0;
+  double writes_per_second = 0;  // Of scattered pages, by all its processes together.
   double faults_per_second = 27'000;
   bool skewed = false;  // The fleet's processes share the faults by Zipf's law.
   uint32_t donors = 40;
@@ -41,7 +42,7 @@ class World {
   explicit World(const WorldOptions& options, Duration hosts_start_over = kStartUp);
 
   // Gives each node that part of its usual processor time. Of the donors, only the first `most`.
-  void ration_cores(double of_donors, double of_hosts, size_t most = SIZE_MAX);
+  void ration_cores(double of_donors, double of_hosts, size_t most = SIZE_MAX, double stolen = 0);
   void start_paging();
   void run_for(Duration time) { network.timeline.run_for(time); }
   DonorNode& add_donor();
@@ -60,6 +61,7 @@ class World {
   // Each of the live donors' loads over their mean, in ascending order.
   [[nodiscard]] std::vector<double> loads() const;
   [[nodiscard]] uint64_t copies_made() const;  // By repairs and moves.
+  [[nodiscard]] uint64_t copies_granted() const;
   // Of all pairs of a host and a live donor.
   [[nodiscard]] uint64_t donors_shunned() const;
   // Asks the donors' stores about every extent.

@@ -81,6 +81,7 @@ class Store {
         continue;
       }
       set_exists(key, true);
+      ++grants;
       if (!born_full_) filling_[packed(key)] = {};
     }
   }
@@ -157,6 +158,8 @@ class Store {
   static std::vector<OwnerSummary> owners() { return {}; }
   static void forget(const CallerId& /*owner*/) {}
   static void scrub_next() {}
+
+  uint64_t grants = 0;
 
  private:
   struct Owner {
