@@ -125,8 +125,11 @@ void RateFinder::judge(Instant now) {
   full_ = of_this_link && spell_.queue > harmless_queue();
   if (full_ && full_spells_++ == 0) full_since_ = spell_.began;
   if (spell_.queue <= harmless_queue()) full_spells_ = 0;
-  if (full_spells_ == 0 && recent_.size() == kSpellsOfALastingQueue)
-    carried_ = std::max(carried_, passed(now) > kBusy * unqueued_ ? unqueued_ : passed(now));
+  if (full_spells_ == 0 && recent_.size() == kSpellsOfALastingQueue) {
+    // Traffic follows a rising rate late, so a young probe has yet to try the rates that it has reached.
+    const bool is_tried = phase_ != Phase::probing || now - held_until_ > kLongestHoldUp;
+    carried_ = std::max(carried_, is_tried && passed(now) > kBusy * unqueued_ ? unqueued_ : passed(now));
+  }
 
   // Delays that are none of this node's making come and go. If each lowered the rate to what happened to
   // pass, it would ratchet down. So a short queue only ends a probe, and it takes a lasting one to go lower.
