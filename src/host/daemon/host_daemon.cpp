@@ -292,6 +292,8 @@ Result<> prepare_to_succeed(HostOptions& options) {
   FARFENCE_TRY(check_for_other_releases(options.state_dir));
   FARFENCE_TRY(StateDir::check_socket(places_of(options)));
   claim_resources();
+  // malloc keeps that much, and the takeover is spared its page faults.
+  std::ignore = std::vector(48, std::vector<char>(64 << 10));
   return StateDir::stand_by(places_of(options)).map([&](StandingMark&& mark) {
     options.mark = std::make_shared<StandingMark>(std::move(mark));
   });

@@ -43,7 +43,7 @@ void ExtentMap::restore(Extent extent) {
 
 // False if there is nothing to enter.
 bool ExtentMap::enter_recorded(Extent extent) {
-  if (!record_.groups_used[extent / kGroupExtents] || committed(extent)) return false;
+  if (!record_.groups_used[extent / kGroupExtents] || sets_->open.contains(extent)) return false;
   ExtentRecord& stored = record_.extents[extent];
   if (record_.committing.load().contains(first_page_of(extent)) &&
       std::ranges::any_of(stored.copies, [](CopyRef copy) { return copy.id != 0; }))
@@ -293,6 +293,7 @@ void ExtentMap::open(Extent extent) {
 
 void ExtentMap::prepare(Extent extent) {
   touch_for_writing(states()[extent]);
+  routes_.set_committed(extent, false);
   tally_.prepare(extent);
 }
 

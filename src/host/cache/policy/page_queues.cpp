@@ -1,5 +1,7 @@
 #include "host/cache/policy/page_queues.h"
 
+#include "base/first_touch.h"
+
 namespace farfence::host {
 
 void PageQueues::move(Page page, Place place, uint8_t note) {
@@ -23,6 +25,7 @@ void PageQueues::shuffle_newest(Place queue, Dice& dice) {
 }
 
 bool PageQueues::set_watched(Page page, bool watched) {
+  touch_for_writing(tag(page));  // A page's admission begins here.
   const bool before = tag(page).watched;
   tag(page).watched = watched;
   return before;
