@@ -20,7 +20,7 @@ from pathlib import Path
 
 import bare_links
 from crowd import Program
-from local_cluster import FARFENCE, MiB, farfence
+from local_cluster import FARFENCE, MiB, children_of, farfence
 from usage import machine_cpu_seconds, stolen_seconds, thread_times
 
 # When each phase starts, in seconds. A host that is still in the one before starts late.
@@ -51,7 +51,8 @@ class Meter(threading.Thread):
     def sample(self):
         for pid, kind in self.kinds.copy().items():
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                for (tid, name), times in thread_times([pid]).items():
+                supervised = children_of(pid) if kind == "daemon" else []
+                for (tid, name), times in thread_times([pid, *supervised]).items():
                     self.threads[tid] = "evictors" if name.startswith("farfence-evict") else kind, times
         totals = collections.Counter(busy=machine_cpu_seconds(), stolen=stolen_seconds())
         for kind, (running, queued, _) in self.threads.values():

@@ -14,7 +14,7 @@ from pathlib import Path
 from usage import cpu_seconds, kernel_bytes, machine_cpu_seconds, sockets, stolen_seconds
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "system"))
-from local_cluster import FARFENCE, MiB  # noqa: E402
+from local_cluster import FARFENCE, MiB, children_of  # noqa: E402
 
 SIGNALS = [signal.SIGHUP, signal.SIGTERM]
 PERIOD = 2
@@ -22,8 +22,12 @@ PERIOD = 2
 
 def follow(daemon):
     """Returns the signal that ended the watch, or None if the daemon ended by itself."""
+    def family():
+        """A host is a supervisor, its daemon and a successor."""
+        return [daemon.pid, *children_of(daemon.pid)]
+
     def clocks():
-        return time.time(), cpu_seconds([daemon.pid]), machine_cpu_seconds(), stolen_seconds()
+        return time.time(), cpu_seconds(family()), machine_cpu_seconds(), stolen_seconds()
 
     before = clocks()
     while not (received := signal.sigtimedwait(SIGNALS, PERIOD)) and daemon.poll() is None:
@@ -31,9 +35,9 @@ def follow(daemon):
         seconds, own, machine, stolen = (new - old for new, old in zip(now, before))
         print(json.dumps({"time": round(now[0]), "cores": round(own / seconds, 3),
                           "machine_cores": round(machine / seconds, 3), "stolen_cores": round(stolen / seconds, 3),
-                          "sockets": sockets(daemon.pid),
-                          "private_mib": kernel_bytes(daemon.pid, "RssAnon") // MiB,
-                          "shared_mib": kernel_bytes(daemon.pid, "RssShmem") // MiB}), flush=True)
+                          "sockets": sum(map(sockets, family())),
+                          "private_mib": sum(kernel_bytes(pid, "RssAnon") for pid in family()) // MiB,
+                          "shared_mib": sum(kernel_bytes(pid, "RssShmem") for pid in family()) // MiB}), flush=True)
         before = now
     return received and received.si_signo
 
