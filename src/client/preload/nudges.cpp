@@ -185,12 +185,14 @@ void await_nudged_page(const ucontext_t& interrupted) {
   for (const SpinBudget spin(kSpinMicroseconds); spin.pause();) {
     if (const uint32_t word = answer; word != 0 && has_come(channel, word)) break;
   }
-  if (take_answer(answer) == 0) {
-    report_all_counters(channel.more_nudges);
-    sleep_while(answer, 0, &kUnansweredNap);
-    take_answer(answer);  // If it stayed, the daemon would think that the thread is still here.
-  }
-  channel.nudge_left_at(own_slot).store(__rdtsc(), std::memory_order_relaxed);
+  const auto leave = [&] {
+    channel.nudge_left_at(own_slot).store(__rdtsc(), std::memory_order_relaxed);  // First: see ThreadMover.
+    return take_answer(answer) != 0;
+  };
+  if (leave()) return;
+  report_all_counters(channel.more_nudges);
+  sleep_while(answer, 0, &kUnansweredNap);
+  leave();
 }
 
 }  // namespace farfence::client

@@ -1,5 +1,6 @@
 // Under `run --wait spin` a signal may interrupt any page fault of a thread that misses often.
 #include <poll.h>
+#include <semaphore.h>
 #include <sys/resource.h>
 #include <sys/time.h>
 #include <ucontext.h>
@@ -195,14 +196,14 @@ TEST_F(Nudged, ManyThreadsTakeTurns) {
   started.wait();
   std::vector<Bytes> targets(kBusy * 200);
   std::ranges::generate(targets, [&] { return any_page(); });
-  std::array<std::atomic<bool>, kBusy> has_turn{true};
+  // An atomic's wait would yield first, which on a loaded machine costs each turn milliseconds.
+  std::array<sem_t, kBusy> turns{};
+  for (sem_t& turn : turns) must(sem_init(&turn, 0, &turn == turns.data() ? 1 : 0));
   in_threads(kBusy, [&](unsigned index) {
     for (size_t next = index; next < targets.size(); next += kBusy) {
-      has_turn[index].wait(false);
-      has_turn[index] = false;
+      must(sem_wait(&turns[index]));
       EXPECT_HOLDS(targets[next], 1);
-      has_turn[(index + 1) % kBusy] = true;
-      has_turn[(index + 1) % kBusy].notify_all();
+      must(sem_post(&turns[(index + 1) % kBusy]));
     }
   });
   finished.count_down();

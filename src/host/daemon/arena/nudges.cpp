@@ -171,7 +171,8 @@ void Nudges::help_late_thread(Seat& seat, Instant now) {
   seat.late_from = now + (now - seat.used_at.load());
   const Counter& counter = seat.counter;
   if (has_its_thread(counter))
-    mover_.move_to_idle_core({counter.slot, counter.outer_tid, counter.last_core, counter.last_answer});
+    mover_.move_to_idle_core(
+        {counter.slot, counter.outer_tid, counter.last_core, counter.last_answer, counter.last_fault});
 }
 
 // In place of the seat that has been polled for longest. A race can leave a thread misinformed, but one that

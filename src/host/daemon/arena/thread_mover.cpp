@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/process.h"
+#include "host/paging/stalls.h"
 
 namespace farfence::host {
 namespace {
@@ -55,7 +56,21 @@ void ThreadMover::prepare() {
   is_ready_ = true;
 }
 
+// The clock is read last, so a delay here can only make the leaving seem later.
+bool ThreadMover::has_left(const Waiter& waiter) const {
+  const uint64_t left_at = channel_.nudge_left_at(waiter.slot);
+  const Duration ago = time_of_own_wait(__rdtsc() - left_at);
+  return clock_now() - ago >= waiter.faulted_at;
+}
+
+// A thread says that it leaves before it last looks at its answer. So it sees the mark, or is seen to leave.
 void ThreadMover::move_to_idle_core(const Waiter& waiter) {
+  std::atomic<uint32_t>& word = channel_.nudge_answer(waiter.slot);
+  uint32_t answer = waiter.answer;
+  if (has_left(waiter)) {
+    word.compare_exchange_strong(answer, 0);
+    return;
+  }
   channel::MovedThread& moved = channel_.more_nudges.moved;
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock || !cores_ || moved.slot != 0) return;
@@ -65,8 +80,7 @@ void ThreadMover::move_to_idle_core(const Waiter& waiter) {
   moved.core = *core;
   moved.allowed = std::bit_cast<decltype(moved.allowed)>(allowed);
   moved.slot = waiter.slot + 1;
-  uint32_t answer = waiter.answer;
-  if (channel_.nudge_answer(waiter.slot).compare_exchange_strong(answer, channel::kBeingMoved) &&
+  if (word.compare_exchange_strong(answer, channel::kBeingMoved) && !has_left(waiter) &&
       has_affinity(waiter.tid, allowed)) {
     set_affinity(waiter.tid, only_core(*core));
   }

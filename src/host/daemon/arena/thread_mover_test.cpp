@@ -1,6 +1,7 @@
 #include "host/daemon/arena/thread_mover.h"
 
 #include <gtest/gtest.h>
+#include <x86intrin.h>
 
 #include <bit>
 #include <future>
@@ -92,6 +93,19 @@ TEST_F(ThreadMoverTest, AProcessCannotNameAnothersThread) {
   leave_move_unfinished(allowed_);
   mover_.finish_any_move(getppid());
   EXPECT_TRUE(has_affinity(set_of({cores_[0]})));
+}
+
+// As when the daemon answers a fault only after its thread has given up.
+TEST_F(ThreadMoverTest, OnlyAThreadThatHasLeftSinceItsFaultLosesItsAnswer) {
+  constexpr uint32_t kAnswer = 5;
+  channel_.nudge_answer(kSlot) = kAnswer;
+  const Instant before_leaving = clock_now();
+  std::this_thread::sleep_for(100ms);
+  channel_.nudge_left_at(kSlot) = __rdtsc();
+  mover_.move_to_idle_core({kSlot, tid_, cores_[0], kAnswer, before_leaving + 1h});
+  EXPECT_EQ(channel_.nudge_answer(kSlot), kAnswer);
+  mover_.move_to_idle_core({kSlot, tid_, cores_[0], kAnswer, before_leaving});
+  EXPECT_EQ(channel_.nudge_answer(kSlot), 0);
 }
 
 TEST_F(ThreadMoverTest, ARunningThreadIsGivenNoOtherCore) {
