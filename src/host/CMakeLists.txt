@@ -90,7 +90,7 @@ farfence_unit_test(pool_test SOURCES pools/pool_test.cpp LIBRARIES farfence_page
 farfence_unit_test(link_test SOURCES link/donor_window_test.cpp link/link_scheduler_test.cpp link/reply_joiner_test.cpp
   LIBRARIES farfence_pager)
 farfence_unit_test(page_table_test SOURCES paging/page_table_test.cpp LIBRARIES farfence_pager)
-farfence_unit_test(partition_test SOURCES paging/evicting/examiner_test.cpp paging/partition_test.cpp
+farfence_unit_test(partition_test SOURCES paging/evicting/eviction_test.cpp paging/partition_test.cpp
   LIBRARIES farfence_pager)
 farfence_unit_test(threads_test SOURCES paging/threads_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(fetching_test SOURCES paging/evicting/originals_test.cpp paging/evicting/slot_index_test.cpp

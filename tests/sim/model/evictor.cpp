@@ -20,6 +20,8 @@ Instant Evictor::step() {
   if (process_.stage.now() < process_.stopped_until) return process_.stopped_until;
   if (waiting.size() > 1) ++process_.stage.tally["orders overlap"];
   process_.channel().assistants = waiting.size() - 1;
+  constexpr uint64_t kOrdersInSpell = 40;
+  process_.channel().pause.wanted = orders[waiting.front()].issued / kOrdersInSpell % 3 == 2;
   const uint32_t index = waiting[process_.stage.dice.below(waiting.size())];
   return_wanted(index);
   advance(orders[index], progress_[index]);

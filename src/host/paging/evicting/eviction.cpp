@@ -35,6 +35,11 @@ constexpr uint64_t kLeastToOverlap = 16;  // Pages that are worth an order besid
 // Stopping and waking the threads takes as long as a hundred moves in a pause do: see channel/pause.h.
 constexpr unsigned kStepsForPause = 384;
 
+// Dirty pages. More gain nothing, and keep their frames for longer.
+constexpr uint64_t kWorthATest = 32;
+constexpr uint64_t kWorthAPause = 160;
+constexpr Duration kLongestGathering = 20ms;
+
 }  // namespace
 
 void Eviction::restore() {
@@ -257,18 +262,29 @@ bool Eviction::awaits_slots_for_block(Instant now) const {
          !short_of_replicas();
 }
 
+// Each order costs several wake-ups. But a service with a small quota needs what is left of its slack.
+uint64_t Eviction::pages_worth_an_order(Instant now) const {
+  if (moves_blocks()) return channel::kBlockPages;
+  const uint64_t smallest = context_.run.latency_class ? 0 : eviction_slack(0) / 2;
+  const uint64_t parts = uint64_t{pausing() ? 2U : 4U} * (now < pressed_until_ ? 2 : 1);
+  const uint64_t largest = pausing() ? kStepsForPause : kLargestBatch;
+  return std::clamp(std::min(frames_to_keep_free(), unreserved_frames()) / parts, smallest, largest);
+}
+
+// A test for holders, and a pause, cost nearly as much for one page as for dozens. So soon after one, clean
+// victims go ahead until the dirty ones are worth another. See journal/gathered-pages.md.
+bool Eviction::gathers_dirty_pages(Instant now) const {
+  return now - last_moves_at_ < kLongestGathering && !last_moved_runs_ && context_.fork == ForkStage::none &&
+         !context_.table.inherited.is_counting() &&
+         gathered_.size() < std::min(pages_worth_an_order(now), pausing() ? kWorthAPause : kWorthATest);
+}
+
 int64_t Eviction::frames_until_due(Instant now) const {
   if (awaits_slots_for_block(now)) return kLargestBatch;
   // Otherwise each few slots that come free would cost an order.
   if (outbox_.expected(now) > outbox_.capacity() * 3 / 4) return kLargestBatch;
-  // Each order costs several wake-ups. But a service with a small quota needs what is left of its slack.
-  const uint64_t smallest = context_.run.latency_class ? 0 : eviction_slack(0) / 2;
-  const uint64_t parts = uint64_t{pausing() ? 2U : 4U} * (now < pressed_until_ ? 2 : 1);
-  const uint64_t largest = pausing() ? kStepsForPause : kLargestBatch;
-  const uint64_t batch =
-      moves_blocks()
-          ? channel::kBlockPages
-          : std::clamp(std::min(frames_to_keep_free(), unreserved_frames()) / parts, smallest, largest);
+  // Between pauses, short orders of clean pages keep frames free for the time that the dirty ones take.
+  const uint64_t batch = pages_worth_an_order(now) / (pausing() && gathers_dirty_pages(now) ? 4 : 1);
   const int64_t attainable = std::min(shortfall(now), static_cast<int64_t>(spare_pages()));
   // An examination is about to yield better victims.
   const uint64_t overlap =
@@ -356,6 +372,7 @@ Instant Eviction::evict(bool pressed, Instant now) {
     put_back_passed_over();
     if (!victims_.empty()) {
       last_order_ = now;
+      if (std::ranges::any_of(victims_, &Victim::dirty)) last_moves_at_ = now;
       turnover_.add(victims_.size());
       issue_victims();
       if (is_due(now)) return now;  // One order at a time keeps the lock's holds short.
@@ -406,6 +423,15 @@ std::optional<Page> Eviction::next_shared_page() {
   return std::nullopt;
 }
 
+std::optional<Page> Eviction::next_gathered() {
+  while (!gathered_.empty() && context_.table.queued() > kWorkingPages) {
+    const Page page = gathered_.front();
+    gathered_.pop_front();
+    if (context_.table.state(page) == PageState::dirty) return page;
+  }
+  return std::nullopt;
+}
+
 // Some may have been chosen since, as a child's copies or as neighbours.
 void Eviction::put_back_passed_over() {
   for (const Page page : std::exchange(passed_over_, {})) {
@@ -423,13 +449,16 @@ void Eviction::choose_victims(uint64_t count, Instant now) {
                               : pausing() ? kStepsForPause
                                           : kMostScatteredSteps;
   const uint64_t most_drops = by_block ? most_steps : most_separate_drops();
+  bool gathers = gathers_dirty_pages(now);
   bool any_dirty = false;
   unsigned steps = 0;
   for (size_t seen = 0; seen < kLongestSearch && victims_.size() < count; ++seen) {
     if (steps >= most_steps || (steps >= most_drops && !any_dirty)) return;
     if (!may_move_more() && !clean_only) return;
     if (shared_first && copies_in_turn_ == 0 && !victims_.empty()) return;
-    const auto page = next_victim(shared_first);
+    auto page = gathers ? std::nullopt : next_gathered();
+    if (!page) page = next_victim(shared_first);
+    if (!page && std::exchange(gathers, false)) continue;
     if (!page) {
       exhausted_ = true;
       return;
@@ -451,6 +480,12 @@ void Eviction::choose_victims(uint64_t count, Instant now) {
     if (dirty && examiner_.must_examine(*page)) {
       if (examiner_.is_full()) return passed_over_.push_back(*page);
       examiner_.add_victim(*page);
+      continue;
+    }
+    if (dirty && gathers) {
+      gathered_.push_back(*page);
+      gathers = gathers_dirty_pages(now);
+      if (!gathers && victims_.size() + gathered_.size() > count) return;  // They leave together, next time.
       continue;
     }
     const bool continues = !victims_.empty() && victims_.back().dirty == dirty &&

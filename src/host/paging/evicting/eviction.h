@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "host/paging/evicting/departures.h"
@@ -107,6 +108,8 @@ class Eviction {
   [[nodiscard]] bool moves_blocks() const;
   [[nodiscard]] bool awaits_slots_for_block(Instant now) const;
   [[nodiscard]] bool pausing() const { return context_.channel.pause.wanted; }
+  [[nodiscard]] uint64_t pages_worth_an_order(Instant now) const;
+  [[nodiscard]] bool gathers_dirty_pages(Instant now) const;
   [[nodiscard]] uint64_t unreserved_frames() const;
   [[nodiscard]] uint64_t frames_to_keep_free() const;
   [[nodiscard]] uint64_t spare_pages() const;
@@ -118,6 +121,7 @@ class Eviction {
   [[nodiscard]] bool may_move_more() const;
   std::optional<Page> next_victim(bool shared_first);
   std::optional<Page> next_shared_page();
+  std::optional<Page> next_gathered();
   void put_back_passed_over();
   void choose_victims(uint64_t count, Instant now);
   void order_probes(Instant now);
@@ -149,9 +153,12 @@ class Eviction {
   std::vector<Victim> victims_;    // Of the order that is being made.
   bool exhausted_ = false;         // The last search for victims came to the end of what may leave.
   std::vector<Page> passed_over_;  // During that search.
+  // Dirty victims that wait, still mapped, until they are worth a test for holders. Some may have moved on.
+  std::deque<Page> gathered_;
 
   uint64_t total_admitted_ = 0;  // When it last followed the quota.
   Instant last_order_{};
+  Instant last_moves_at_{};
   bool last_moved_runs_ = false;  // The last order of dirty pages had long runs of them, as a scan's has.
   Instant pressed_until_{};
   uint64_t copies_in_turn_ = 0;  // How many more of a child's own pages than of its others have lately left.

@@ -1,0 +1,127 @@
+// Which orders a process is given, and when its fork waits.
+#include "host/paging/evicting/eviction.h"
+
+#include "host/paging/test_host.h"
+
+namespace farfence::host {
+namespace {
+
+// It keeps taking new pages, and its evictor and donors keep up.
+class ABusyProcess : public TestHost {
+ protected:
+  ABusyProcess() {
+    EXPECT_TRUE(run_->change({.limit_bytes = 17 << 20}, now_));
+    channel_.writable.set({0, first_page_of(kExtents)}, true);
+  }
+
+  // Returns how many pages each order of moves had.
+  std::vector<size_t> take_pages(const auto& is_dirty, Duration each) {
+    std::vector<size_t> moves;
+    for (Page page = 0; page < first_page_of(kExtents); ++page) {
+      const Instant now = now_ + page * each;
+      context_.admit(page, is_dirty(page), Arrival::demanded);
+      for (bool is_due = true; is_due; carry_out(moves))
+        is_due = eviction_.evict(/*pressed=*/false, now) == now;
+    }
+    return moves;
+  }
+
+  Context context_{parts_};
+
+ private:
+  void carry_out(std::vector<size_t>& moves) {
+    for (channel::Order& order : channel_.orders) {
+      if (order.done.exchange(order.issued) == order.issued) continue;
+      size_t pages = 0;
+      for (const channel::Step& step : std::span(order.steps).first(order.step_count))
+        pages += step.pages.count;
+      for (channel::OrderedPage& page : order.pages) page.outcome = channel::Outcome::gone;
+      if (order.steps[0].action == channel::Action::move) moves.push_back(pages);
+    }
+    eviction_.settle(now_);
+    for (const Page page : outbox_.pages()) {
+      outbox_.withdraw(page);
+      context_.table.set_state(page, PageState::absent);
+    }
+  }
+
+  Outbox outbox_{context_};
+  Eviction eviction_{context_, outbox_};
+};
+
+bool is_one_of_few(Page page) { return page % 16 == 0; }
+
+TEST_F(ABusyProcess, GathersItsFewDirtyPagesForOneTest) {
+  const std::vector<size_t> moves = take_pages(is_one_of_few, /*each=*/0us);
+  ASSERT_GT(moves.size(), 2U);
+  EXPECT_GE(std::ranges::min(std::span(moves).subspan(1)), 32U);
+}
+
+TEST_F(ABusyProcess, GathersMoreForAPause) {
+  channel_.pause.wanted = true;
+  EXPECT_GE(take_pages(is_one_of_few, /*each=*/0us).back(), 64U);
+}
+
+TEST_F(ABusyProcess, KeepsNoDirtyPageForLongThoughNoOtherJoinsIt) {
+  const auto is_dirty = [](Page page) { return page / 256 == 18 && is_one_of_few(page); };
+  EXPECT_GT(take_pages(is_dirty, /*each=*/50us).size(), 1U);
+}
+
+TEST_F(ABusyProcess, StaysWithinItsQuotaIfAllPagesAreDirty) {
+  take_pages([](Page /*page*/) { return true; }, /*each=*/0us);
+  EXPECT_LE(context_.table.mapped(), context_.frames.target());
+}
+
+// Two extents of dirty pages have been left to a child. A third was dirty at that fork too.
+class PagesLeftToAChild : public TestHost {
+ protected:
+  PagesLeftToAChild() {
+    channel_.ends.daemon = channel_.ends.library = channel::kFeatures;
+    member_.frames->ask(kExtents * kExtentPages);
+    for (Page page = 0; page < first_page_of(3); ++page) context_.admit(page, /*dirty=*/true, Arrival::fresh);
+    examiner_.on_fork();
+    examiner_.note_dirty_pages();
+    for (const Extent extent : {0, 1}) examine(extent);
+    EXPECT_EQ(context_.table.count(PageState::shared_dirty), first_page_of(2));
+  }
+
+  void examine(Extent extent) {
+    for (Page page = first_page_of(extent); page < first_page_of(extent + 1); ++page) {
+      context_.policy.forget(page);
+      examiner_.add_victim(page);
+    }
+    examiner_.begin_for_victims(/*order=*/0);
+  }
+  [[nodiscard]] std::vector<PhysicalPage> memory_of(std::span<const Page> pages) const override {
+    return std::vector(pages.size(), memory_);
+  }
+
+  static constexpr PhysicalPage kOwn{.number = 1};
+
+  PhysicalPage memory_{.number = 1, .is_shared = true};
+  Context context_{parts_};
+  Outbox outbox_{context_};
+  Eviction eviction_{context_, outbox_};
+  Examiner& examiner_ = eviction_.examiner();
+};
+
+TEST_F(PagesLeftToAChild, HoldUpAForkOnlyOnceItHasLetGo) {
+  EXPECT_FALSE(eviction_.delays_fork(now_));
+  memory_ = kOwn;
+  EXPECT_TRUE(eviction_.delays_fork(now_));
+}
+
+TEST_F(PagesLeftToAChild, DoSoWhileAnExaminationHasThemUnmapped) {
+  memory_ = kOwn;
+  examine(2);
+  memory_ = {};
+  EXPECT_TRUE(eviction_.delays_fork(now_));
+}
+
+TEST_F(PagesLeftToAChild, DoNotIfTheyAreInSwap) {
+  memory_ = {};
+  EXPECT_FALSE(eviction_.delays_fork(now_));
+}
+
+}  // namespace
+}  // namespace farfence::host
