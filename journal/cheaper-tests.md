@@ -51,7 +51,7 @@ It holds the address space's lock for reading while it waits for other cores, an
 | None; unsafe | 0.80, 1.04, 1.06 | 0.36-0.40 |
 
 **So it saves a core, and gains no rate:** the test was not the scan's bound. Against 0.6.1, with the day's other changes, the scan made 0.73, 0.73 and 0.80 GiB/s against 0.90, 0.78 and 0.82, and its evictors took 0.65 cores against 2.1.
-A block takes 2.5 ms to test there, of which 0.8 is processor time, and the outbox has room for only four. More slots are the next thing to try. A full host's scans were not timed.
+A block takes 2.5 ms to test there, of which 0.8 is processor time, and the outbox has room for only four. More slots [gained little](gathered-pages.md#what-failed). A full host's scans were not timed.
 
 ## Scattered pages share `mbind`
 
@@ -86,11 +86,22 @@ In one run memcached answered 62 thousand queries a second against 0.6.1's 55-59
 ## Both stalls remain
 
 Either call waits for every core's page list, under one lock for the whole machine. So [a real-time thread](bugs/real-time-thread-stalls-writers.md) and [a starved job](bugs/low-priority-job-stalls-a-reserved-service.md) still hold up write-back.
-In one run each, the first one's test failed as before. The second's passed, as it often did, since only 3 rounds of 80 showed that stall.
+In one run each, the first one's test failed as before. The second's passed, as it often did, since only 3 rounds of 80 showed that stall. Both did the same after [gathering](gathered-pages.md), which makes tests rarer and no shorter.
 We looked again at each place where 7.3's memory code reads a count of references, and found no test beyond [those that we had tried](lent-priority.md#tests-that-need-no-such-lock).
 
 ## What checks it
 
 `block_tests_test.cpp` holds a page of a block beside migration, reclaim, a child, a page of zeros and a huge source, and with huge pages off. `test_held_blocks.py` repeats that on 6.12 and 6.18 with swap and each setting of huge pages, and scans over direct reads from NFS.
 FUSE was not tried with blocks. Debian 13's 6.12 never ends a move of a huge page that is held, with or without blocks. Far memory has no huge pages.
+We planted bugs in the test by the block, on Linux 7.3:
+
+| Bug | Cases that failed, of eight |
+|---|---|
+| Any answer counts as proof | Six: all that hold a small page |
+| `EAGAIN` does | Five of those |
+| `EINVAL` does | The one with huge pages off |
+| Blocks are never tried | The one that forbids `mbind` |
+| One move may take a whole block | The one with a huge source |
+| A block is tested though a page was not counted in | **None.** A collapse refuses a hole by itself, so we know of no case that needs this guard |
+
 The soak's recorders now leave pages in pipes, and write by reads that have long pinned their buffers.

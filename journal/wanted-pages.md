@@ -57,4 +57,4 @@ Real-time priority would work, but the program controls that thread's code.
 
 ## What checks it
 
-`tests/system/test_wanted_pages.py` holds the evictor at its first `mbind`, and rewrites the pages that have gone. Unit tests want a page back at each stage, with a pipe holding it. The simulator's evictor returns pages too.
+`tests/system/test_wanted_pages.py` holds the evictor at its first `mbind`, and rewrites the pages that have gone. Without the returner it hangs. Unit tests want a page back at each stage, with a pipe holding it. The simulator's evictor returns pages too.
