@@ -57,6 +57,7 @@ Duration SimProcess::touch(Page page, Instant now) {
 
 void SimProcess::tend(Instant now) {
   while (const auto probe = membership_.policy->choose_probe(now)) evict(*probe);
+  warm();
   make_room();
   account().report(usage_);
 }
@@ -87,6 +88,18 @@ Duration SimProcess::fault(Page page, Instant now) {
   make_room();
   account().report(usage_);
   return wait;
+}
+
+// A few hundred pages at each call, and so at about the pace of a link that others use too.
+void SimProcess::warm() {
+  const uint64_t frames = account().frames_to_warm(usage_.held + membership_.policy->headroom());
+  if (frames == 0) return;
+  ahead_.clear();
+  const auto has_stored = [&](Extent extent) { return first_page_of(extent) < states_.size(); };
+  if (!membership_.policy->choose_to_warm(frames, has_stored, ahead_)) account().end_warming();
+  for (const PageRange& range : ahead_.ranges) {
+    if (states_[range.first] == State::remote) load(range.first, host::Arrival::ahead);
+  }
 }
 
 void SimProcess::load(Page page, host::Arrival arrival) {

@@ -40,6 +40,7 @@ class SimProcess {
   Duration fault(Page page, Instant now);
   void load(Page page, host::Arrival arrival);
   void evict(Page page);
+  void warm();
   void make_room();
   [[nodiscard]] uint64_t free_frames() const;
 

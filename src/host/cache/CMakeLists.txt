@@ -7,6 +7,7 @@ add_library(farfence_cache STATIC
   control/steering.cpp
   control/steering_explain.cpp
   control/steering_goals.cpp
+  control/steering_warming.cpp
   control/turns.cpp
   curve/curve.cpp
   curve/gauge.cpp
@@ -29,7 +30,8 @@ add_library(farfence_cache STATIC
   policy/run_reader.cpp
   policy/runs.cpp
   policy/streams.cpp
-  policy/trail.cpp)
+  policy/trail.cpp
+  policy/warming.cpp)
 target_link_libraries(farfence_cache PUBLIC farfence_base nlohmann_json::nlohmann_json absl::btree absl::flat_hash_map absl::inlined_vector)
 
 farfence_unit_test(cache_test SOURCES curve/curve_test.cpp policy/courses_test.cpp policy/page_queues_test.cpp policy/partition_policy_test.cpp

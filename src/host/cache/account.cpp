@@ -28,6 +28,24 @@ void Account::give_back(uint64_t frames) {
   books_.ledger.give_back(member_, frames);
 }
 
+void Account::warm_to(uint64_t frames) {
+  if (warm_to_ == 0) ++warmings_;
+  warm_to_ = frames;
+}
+
+// It stops short of the frames that eviction keeps free.
+uint64_t Account::frames_to_warm(uint64_t in_use) {
+  constexpr uint64_t kMostAtOnce = 240;  // The partition's lock is held.
+  const uint64_t level = warm_to_;
+  if (level == 0) return 0;
+  const uint64_t needed = in_use + eviction_slack(level);
+  const bool is_full = needed >= level || (needed >= target() && member_.notice.refused);
+  if (is_full || member_.notice.mapped >= gauge_.written_pages()) return end_warming(), 0;
+  const uint64_t wanted = std::min(level - needed, kMostAtOnce);
+  if (allowance() < needed + wanted) ask(needed + wanted - allowance());
+  return std::min(wanted, minus_or_zero(std::min(allowance(), target()), needed));
+}
+
 bool Account::may_fork(uint64_t changes) {
   const std::scoped_lock lock(books_.mutex);
   member_.run->changes += minus_or_zero(changes, changes_);
@@ -121,12 +139,21 @@ void Account::update_member() {
   // Pinned pages are queued again for each try at evicting them, which shows no use.
   member_.valued =
       std::min(gauge_.claimed_frames(), member_.pins == 0 ? kUnlimited : minus_or_zero(held(), member_.pins));
+  member_.valued = std::max(member_.valued, warming_to());
+  member_.whole = member_.scanning && !member_.is_copy() && !gauge_.is_asleep() ? frames_for_all() : 0;
   // No probe takes a page of a reservation, so only this shows that its relatives have more use for its part.
   if (run.divided && gauge_.is_asleep()) member_.valued = 0;
   if (!member_.is_copy()) return;
   member_.earned = kWorkingMinimum + 2 * minus_or_zero(total_admitted_, inherited_);
   // A worker that always hits faults nothing in.
   if (is_serving()) member_.earned = std::max(member_.earned, member_.allowance);
+}
+
+// Streams keep frames free for their next batches, even if it has all its pages.
+uint64_t Account::frames_for_all() const {
+  constexpr uint64_t kForStreams = 2048;
+  const uint64_t pages = gauge_.written_pages();
+  return with_slack(pages + std::min(pages / 2, kForStreams));
 }
 
 uint64_t Account::pages_in_use() const { return is_serving() ? std::min(member_.valued, member_.earned) : 0; }

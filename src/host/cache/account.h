@@ -45,6 +45,9 @@ class Account final : public FrameAccount {
   void ask(uint64_t frames) override;
   bool overdraw(uint64_t frames, Overdraft reach) override;
   void give_back(uint64_t frames) override;
+  uint64_t frames_to_warm(uint64_t in_use) override;
+  void end_warming() override { warm_to_ = 0; }
+  [[nodiscard]] uint64_t warmings() const override { return warmings_; }
   bool may_fork(uint64_t changes) override;
   bool lock(uint64_t pages) override;
   bool has_room_to_copy(uint64_t pages) override;
@@ -56,8 +59,16 @@ class Account final : public FrameAccount {
 
   std::unique_ptr<PagePolicy> make_policy();
 
+  // It fetches pages unasked until it fills so many frames, or has them all.
+  void warm_to(uint64_t frames);
+  // Zero unless it is doing so.
+  [[nodiscard]] uint64_t warming_to() const { return warm_to_; }
+
   // Tells the ledger what has been measured. Needs its lock.
   void update_member();
+
+  // With these it would not miss.
+  [[nodiscard]] uint64_t frames_for_all() const;
 
   // None unless it is a service's, and awake. Needs the ledger's lock.
   [[nodiscard]] uint64_t pages_in_use() const;
@@ -70,8 +81,15 @@ class Account final : public FrameAccount {
     Duration time{};
     Duration beside_misses{};  // See FrameUsage.
     Duration at_any_size{};
+
+    void operator+=(const Stalls& other) {
+      misses += other.misses;
+      time += other.time;
+      beside_misses += other.beside_misses;
+      at_any_size += other.at_any_size;
+    }
   };
-  enum Reader : uint8_t { for_epoch, for_goal };
+  enum Reader : uint8_t { for_epoch, for_step };
   // Since that reader's last call.
   Stalls take_stalls(Reader reader);
   // That of the program's own threads, since the last call.
@@ -106,6 +124,8 @@ class Account final : public FrameAccount {
   std::atomic<Duration> total_beside_misses_;
   std::atomic<Duration> total_at_any_size_;
   std::atomic<bool> has_headroom_to_fill_;
+  std::atomic<uint64_t> warm_to_;
+  std::atomic<uint64_t> warmings_;
   std::array<Stalls, 2> taken_;
   Duration processor_time_{};
 };

@@ -73,6 +73,13 @@ class FrameAccount {
   [[nodiscard]] virtual bool overdraw(uint64_t frames, Overdraft reach) = 0;
   virtual void give_back(uint64_t frames) = 0;
 
+  // While it is to fill frames that it has gained: how many it may fill now, beside `in_use`.
+  [[nodiscard]] virtual uint64_t frames_to_warm(uint64_t in_use) = 0;
+  // It has no more pages to fetch.
+  virtual void end_warming() = 0;
+  // How often it has begun to.
+  [[nodiscard]] virtual uint64_t warmings() const = 0;
+
   // False while the run's children hold more pages that nobody shares than its headroom, and are giving them
   // up. `changes` rises at least by one for each page that this process copies or brings in.
   [[nodiscard]] virtual bool may_fork(uint64_t changes) = 0;

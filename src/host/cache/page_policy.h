@@ -46,6 +46,8 @@ struct ReadAheadTotals {
 
 // Whether the donors hold a page, as opposed to its being zeros.
 using IsStored = std::function<bool(Page)>;
+// False if they hold none of an extent.
+using HasStored = std::function<bool(Extent)>;
 
 // Which of one partition's pages come early and which leave next. Called under the partition's lock, on the
 // fault path. It knows exactly the pages that were admitted and have not since been chosen or forgotten.
@@ -62,6 +64,8 @@ class PagePolicy {
   // Frames to keep free for the next read-ahead, on top of eviction_slack.
   [[nodiscard]] virtual uint64_t headroom() const = 0;
   [[nodiscard]] virtual ReadAheadTotals read_ahead_totals() const = 0;
+  // Adds up to `most` pages to fetch into frames that the process has gained. False once none are left.
+  virtual bool choose_to_warm(uint64_t most, const HasStored& has_stored, ReadAhead& ahead) = 0;
   // A thread writes to a clean page.
   virtual void on_first_write(Page page) = 0;
 

@@ -15,6 +15,7 @@ constexpr double kLeastLeftForMisses = 0.25;  // If other waits take the rest.
 constexpr double kFramesPerMiss = 16;  // That it moves by, for each miss that it is short of that, or over.
 constexpr double kMostShrinking = 1.0 / 256;  // Of its size, in one step.
 constexpr double kMostGrowth = 1.0 / 64;
+constexpr double kMostToWarm = 1.0 / 8;
 constexpr double kFewestFrames = 16;
 
 // It goes by the last second, or by as long as it takes to earn this many misses.
@@ -58,6 +59,7 @@ void Goal::follow(const Step& step) {
   const double earned = ((slowdown_ - 1) * step.times.running + step.times.missing) / seconds_per_miss;
   const double age = std::min(to_seconds(step.length) / to_seconds(kMemory), earned / kMissesToJudgeBy);
   lately_.add(step.times, std::exp(-age));
+  missed_for_ = is_missed_in(lately_) && is_missed_in(step.times) ? missed_for_ + step.length : Duration();
 
   const auto frames = static_cast<double>(step.frames);
   const double filled = static_cast<double>(step.written) - static_cast<double>(written_);
@@ -67,7 +69,7 @@ void Goal::follow(const Step& step) {
   size_ = std::max(size_ + filled, std::min(size_, static_cast<double>(step.held)));
 
   // The size neither runs ahead of the frames that come, nor of those that leave.
-  const double reach = std::max(kMostGrowth * frames, kFewestFrames);
+  const double reach = std::max((keeps_missing() ? kMostToWarm : kMostGrowth) * frames, kFewestFrames);
   size_ = std::max(size_ + change_for(step, seconds_per_miss), std::min(size_, frames - reach - lead_));
   size_ = last_window_ ? std::min(size_, frames + reach) : frames;
   size_ = std::max(size_, static_cast<double>(step.least));

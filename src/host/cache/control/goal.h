@@ -44,6 +44,10 @@ class Goal {
   // Empty at first, when it may have all that it asks for.
   [[nodiscard]] std::optional<uint64_t> frames() const;
   [[nodiscard]] double slowdown() const { return slowdown_; }
+  // Lately.
+  [[nodiscard]] bool holds() const { return !is_missed_in(lately_); }
+  // For so long that its misses alone fill its new frames too slowly.
+  [[nodiscard]] bool keeps_missing() const { return last_window_ && missed_for_ > kPatience; }
   // The last whole window.
   [[nodiscard]] const std::optional<Times>& window() const { return last_window_; }
   // The share of its running time that it may spend on misses.
@@ -53,6 +57,8 @@ class Goal {
   }
 
  private:
+  static constexpr Duration kPatience = 1s;
+
   void judge_window(const Step& step);
   [[nodiscard]] double change_for(const Step& step, double seconds_per_miss) const;
 
@@ -61,6 +67,7 @@ class Goal {
   double lead_ = 0;  // For the memory that it is about to fill.
   uint64_t written_ = 0;
   Times lately_;
+  Duration missed_for_{};
   Times window_;
   Duration window_length_{};
   std::optional<Times> last_window_;

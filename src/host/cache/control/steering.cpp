@@ -32,9 +32,12 @@ void adopt_quota(SteeredRun& steered) {
 
 }  // namespace
 
+Account* SteeredRun::largest() const {
+  return accounts.empty() ? nullptr : *std::ranges::max_element(accounts, {}, &Account::allowance);
+}
+
 Behaviour SteeredRun::behaviour() const {
-  const auto largest = std::ranges::max_element(accounts, {}, &Account::allowance);
-  return largest == accounts.end() ? Behaviour::filling : (*largest)->gauge().behaviour();
+  return accounts.empty() ? Behaviour::filling : largest()->gauge().behaviour();
 }
 
 Steering::Steering(LockedLedger& books, const CacheOptions& options)
@@ -61,7 +64,7 @@ bool Steering::tick(Instant now) {
     for (const SteeredRun& steered : runs_) {
       for (Account* account : steered.accounts) account->gauge().classify(now, steered.trust);
     }
-    if (now - goals_followed_ >= Goal::kStep) follow_goals(now);
+    if (now - step_start_ >= Goal::kStep) take_step(now);
     if (now - epoch_start_ >= controller_.epoch()) end_epoch(now);
   }
   const std::scoped_lock lock(books_.mutex);
@@ -72,9 +75,32 @@ bool Steering::tick(Instant now) {
     steered.run->fills_its_turn = steered.tenant.turn && steered.tenant.stall_now > 0;
     steered.run->fair_share = steered.tenant.fair_share;
     apply_goal(steered);
+  }
+  const bool warming = books_.ledger.fenced() && order_warming();
+  for (const SteeredRun& steered : runs_) {
     for (Account* account : steered.accounts) account->update_member();
   }
-  return books_.ledger.tick(now);
+  if (static FILE* log = getenv("GOALS_LOG") ? fopen(getenv("GOALS_LOG"), "w") : nullptr; log && now == step_start_ && !runs_.empty()) { // TEMP
+    fprintf(log, "%8.2f", fmod(to_seconds(now.time_since_epoch()), 1000));
+    for (auto& s : runs_) fprintf(log, " %s%c%3lu/%-3lu%s%s", s.run->name.substr(s.run->name.size() - 2).c_str(), "RFSI"[int(s.behaviour())], s.run->allowance / 256, s.largest() ? s.largest()->gauge().written_pages() / 256 : 0, s.largest() && s.largest()->warming_to() ? "w" : s.thrashed > 1 ? "!" : " ", s.tenant.turn ? std::to_string(s.tenant.turn->place).c_str() : " ");
+    fprintf(log, "\n"); fflush(log);
+  } // TEMP
+  return books_.ledger.tick(now) || warming;
+}
+
+void Steering::take_step(Instant now) {
+  constexpr double kThrashingShare = 0.2;  // Of one thread's time.
+  const Duration length = now - std::exchange(step_start_, now);
+  for (SteeredRun& steered : runs_) {
+    Account::Stalls stalls;
+    for (Account* account : steered.accounts) stalls += account->take_stalls(Account::for_step);
+    if (stalls.time > kThrashingShare * length && steered.behaviour() != Behaviour::scanning) {
+      steered.thrashed += static_cast<double>(stalls.misses);
+    } else {
+      steered.thrashed /= 4;
+    }
+    if (steered.goal) follow_goal(steered, stalls, length);
+  }
 }
 
 void Steering::end_epoch(Instant now) {
@@ -97,10 +123,7 @@ std::vector<Account::Stalls> Steering::update_miss_time() {
     Account::Stalls& sum = by_run.emplace_back();
     for (Account* account : steered.accounts) {
       const Account::Stalls stalls = account->take_stalls(Account::for_epoch);
-      sum.misses += stalls.misses;
-      sum.time += stalls.time;
-      sum.beside_misses += stalls.beside_misses;
-      sum.at_any_size += stalls.at_any_size;
+      sum += stalls;
       if (account->gauge().behaviour() == Behaviour::scanning) continue;  // It waits for whole batches.
       misses += static_cast<double>(stalls.misses);
       seconds += to_seconds(stalls.time);

@@ -42,7 +42,11 @@ struct SteeredRun {
   std::optional<Goal> goal;
   Instant last_had_enough;    // For that goal.
   uint64_t least_frames = 0;  // Its reservation, or a window.
+  double thrashed = 0;        // Its misses, for as long as they have taken much of its time.
+  uint64_t warmed_for = 0;    // The reservation that it has had the pages for.
 
+  // Null if it has no process.
+  [[nodiscard]] Account* largest() const;
   // Of its largest process.
   [[nodiscard]] Behaviour behaviour() const;
 };
@@ -53,7 +57,7 @@ class Steering {
  public:
   Steering(LockedLedger& books, const CacheOptions& options);
 
-  SteeredRun& add(RunEntry& run) { return runs_.emplace_back(SteeredRun{.run = &run}); }
+  SteeredRun& add(RunEntry& run) { return runs_.emplace_back(SteeredRun{.run = &run, .warmed_for = run.promised()}); }
   void remove(const SteeredRun& run);
 
   // True while frames are on the move.
@@ -65,10 +69,16 @@ class Steering {
   [[nodiscard]] std::vector<MissedGoal> missed_goals() const;
 
  private:
-  void follow_goals(Instant now);
+  // Several times in an epoch.
+  void take_step(Instant now);
+  void follow_goal(SteeredRun& steered, const Account::Stalls& stalls, Duration length);
   // These need the ledger's lock.
   void apply_goal(SteeredRun& steered);
   void claim_for_goals();
+  // True while some process warms.
+  bool order_warming();
+  [[nodiscard]] uint64_t frames_worth_filling(const SteeredRun& steered, const Account& chief) const;
+  [[nodiscard]] bool is_warm(const SteeredRun& steered) const;
   // Empty unless it misses its goal for want of frames.
   [[nodiscard]] std::optional<uint64_t> frames_lacking(const SteeredRun& steered) const;
 
@@ -92,7 +102,7 @@ class Steering {
   std::list<SteeredRun> ended_;  // The latest first.
   Instant now_;
   Instant epoch_start_;
-  Instant goals_followed_;
+  Instant step_start_;
   // One figure for the host, so that no run gains by making its own misses slow.
   double seconds_per_miss_ = 30e-6;
 };

@@ -71,6 +71,7 @@ nlohmann::json Steering::explain(const SteeredRun& steered) const {
   const auto terms = SteeredRun::Terms::of(*steered.run);
   const uint64_t reservable = reservable_bytes(books_.ledger, *steered.run);
   const uint32_t goal = steered.run->slowdown_thousandths;
+  const bool warm = is_warm(steered);
   lock.unlock();
 
   uint64_t quota = 0;
@@ -78,6 +79,7 @@ nlohmann::json Steering::explain(const SteeredRun& steered) const {
   nlohmann::json answer = outline(steered, terms);
   answer["quota_bytes"] = quota * kPageBytes;
   answer["reservable_bytes"] = reservable;
+  answer["warm"] = warm;
   answer["behaviour"] = describe(steered.behaviour());
   answer["curve"] = steered.outlook.lately(steered.tenant.stall.times(steered.unstalled / seconds_per_miss_),
                                            quota, controller_.sizes());

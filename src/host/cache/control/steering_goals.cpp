@@ -13,26 +13,23 @@ constexpr double kCostPerWait = 1.2;
 
 }  // namespace
 
-void Steering::follow_goals(Instant now) {
-  const Duration length = now - std::exchange(goals_followed_, now);
-  for (SteeredRun& steered : runs_) {
-    Goal::Step step{
-        .length = length, .usual_seconds_per_miss = seconds_per_miss_, .least = steered.least_frames};
-    for (Account* account : steered.accounts) {
-      const Account::Stalls stalls = account->take_stalls(Account::for_goal);
-      if (!steered.goal) continue;
-      const double missing = kCostPerWait * to_seconds(stalls.time + stalls.beside_misses);
-      const double at_any_size = to_seconds(stalls.at_any_size);
-      // A thread that spins uses the processor while it waits.
-      const double busy = to_seconds(account->take_processor_time(processor_clock_));
-      step.times.add({std::max(busy - missing - at_any_size, 0.0), missing, at_any_size,
-                      static_cast<double>(stalls.misses)});
-      step.frames += account->backed();
-      step.held += account->held();
-      step.written += account->gauge().written_pages();
-    }
-    if (steered.goal) steered.goal->follow(step);
+void Steering::follow_goal(SteeredRun& steered, const Account::Stalls& stalls, Duration length) {
+  Goal::Step step{.length = length,
+                  .times = {.missing = kCostPerWait * to_seconds(stalls.time + stalls.beside_misses),
+                            .at_any_size = to_seconds(stalls.at_any_size),
+                            .misses = static_cast<double>(stalls.misses)},
+                  .usual_seconds_per_miss = seconds_per_miss_,
+                  .least = steered.least_frames};
+  Duration busy{};
+  for (Account* account : steered.accounts) {
+    busy += account->take_processor_time(processor_clock_);
+    step.frames += account->backed();
+    step.held += account->held();
+    step.written += account->gauge().written_pages();
   }
+  // A thread that spins uses the processor while it waits.
+  step.times.running = std::max(to_seconds(busy) - step.times.missing - step.times.at_any_size, 0.0);
+  steered.goal->follow(step);
 }
 
 void Steering::apply_goal(SteeredRun& steered) {

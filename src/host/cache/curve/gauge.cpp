@@ -11,6 +11,7 @@ constexpr uint64_t kRecentPages = 2048;  // How much traffic decides whether a p
 constexpr uint64_t kTrialPages = 512;
 constexpr uint64_t kScannedPerStart = 64;  // Finding a scan's streams costs some misses that no quota saves.
 constexpr Duration kFillMemory = 500ms;
+constexpr uint64_t kMissesToEndFilling = 64;  // Between two looks.
 constexpr Duration kPassingMemory = 2s;
 constexpr Duration kPeakMemory = 10s;
 constexpr Duration kTrialInterval = 1min;
@@ -88,6 +89,8 @@ void Gauge::classify(Instant now, const Trust& trust) {
   if (freed > 0) freeing_until_ = now + kPassingMemory;
   refillable_ += freed;
   if (filled > (is_trusted_ ? refillable_ : 0)) filling_until_ = now + kFillMemory;
+  if (filled == 0 && total_.misses - before.misses >= kMissesToEndFilling)
+    filling_until_ = std::min(filling_until_, now);
   refillable_ = std::min(refillable_ - std::min(refillable_, filled), trust.buffers);
   if (total_ != before) last_traffic_ = now;
   recent_.misses += total_.misses - before.misses;

@@ -96,6 +96,7 @@ struct Member {
   bool scanning = false;
   bool filling = false;
   uint64_t valued = 0;  // Resident pages that may be used again, as opposed to a scan's leavings.
+  uint64_t whole = 0;   // If it scans: the frames that would hold all its pages.
   // A child of fork competes with its relatives only for about as many frames as it has faulted in itself,
   // since the rest are copies. That ends when it takes the place of one that leaves.
   uint64_t earned = kUnlimited;

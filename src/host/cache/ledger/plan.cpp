@@ -41,11 +41,17 @@ class Planner {
         stalls_(stalls) {}
 
   void assign() const {
-    const auto parts = split_by_tier(unreserved_, runs_, [&](const RunEntry& run, Tier tier) {
+    std::vector<uint64_t> wholes;
+    for (const RunEntry& run : runs_) {
+      const uint64_t whole = sum_of(run.members, &Member::whole);
+      wholes.push_back(whole <= run.limit() ? minus_or_zero(whole, run.usable_reservation()) : 0);
+    }
+    const auto claim_of_run = [&](const RunEntry& run, Tier tier) {
       const FrameClaim claim = claim_beyond_reservation(run, tier);
       return FrameClaim{minus_or_zero(claim.floor, run.beside_cache),
                         minus_or_zero(claim.ceiling, run.beside_cache)};
-    });
+    };
+    const auto parts = split_by_tier(unreserved_, runs_, claim_of_run, wholes);
     auto part = parts.begin();
     for (RunEntry& run : runs_) divide(run, run.usable_reservation() + run.beside_cache + *part++);
   }
@@ -204,6 +210,16 @@ std::vector<uint64_t> split_evenly(uint64_t frames, std::span<const FrameClaim> 
   }
   fill_to(level);
   return parts;
+}
+
+void raise_floors_in_order(uint64_t frames, std::span<const uint64_t> wanted, std::span<FrameClaim> claims) {
+  uint64_t left = minus_or_zero(frames, sum_of(claims, &FrameClaim::floor));
+  for (size_t i = 0; i < wanted.size(); ++i) {
+    const uint64_t more = minus_or_zero(wanted[i], claims[i].floor);
+    if (more > left) continue;
+    left -= more;
+    claims[i].floor = std::max(claims[i].floor, std::min(wanted[i], claims[i].ceiling));
+  }
 }
 
 uint64_t window_frames(uint64_t frames, size_t runs) {

@@ -9,6 +9,7 @@
 #include "host/cache/policy/replacement.h"
 #include "host/cache/policy/run_reader.h"
 #include "host/cache/policy/streams.h"
+#include "host/cache/policy/warming.h"
 
 namespace farfence::host {
 
@@ -24,6 +25,9 @@ class PartitionPolicy final : public PagePolicy {
   void on_absent(Page page, Absence absence, bool write, Instant now, ReadAhead& ahead) override;
   [[nodiscard]] uint64_t headroom() const override;
   [[nodiscard]] ReadAheadTotals read_ahead_totals() const override { return tally_.totals(); }
+  bool choose_to_warm(uint64_t most, const HasStored& has_stored, ReadAhead& ahead) override {
+    return warming_.choose(account_.warmings(), most, has_stored, ahead);
+  }
   void on_first_write(Page page) override;
   void admit(Page page, Arrival arrival) override;
   std::optional<Page> choose_victim() override;
@@ -48,6 +52,7 @@ class PartitionPolicy final : public PagePolicy {
   Replacement replacement_{queues_, dice_};
   IsStored is_stored_ = [](Page) { return true; };
   FirstTouches first_touches_{queues_};
+  Warming warming_{queues_, replacement_, is_stored_};
   Tally tally_;
   Streams streams_{queues_, tally_};
   RunReader runs_{queues_, replacement_, is_stored_, dice_, tally_};

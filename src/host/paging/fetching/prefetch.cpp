@@ -8,6 +8,7 @@ namespace {
 constexpr uint64_t kFramesLeftForDemand = 8;
 constexpr uint64_t kFramesWorthResuming = 60;  // So that messages are full.
 constexpr uint64_t kMostFramesAtOnce = 240;    // So that the lock is not held for long.
+constexpr uint64_t kMostWarming = 1024;  // Pages on their way. A scan that begins would queue behind them.
 
 }  // namespace
 
@@ -51,7 +52,20 @@ void Prefetch::resume() {
   if (Departures& departures = eviction_.departures();
       departures.are_wanted() && !context_.call_in_progress && !context_.frozen())
     start(departures.take(minus_or_zero(context_.free_frames(), kFramesLeftForDemand)));
+  if (waiting_.empty() && !context_.call_in_progress && !context_.frozen()) warm();
   queued_ = false;  // The caller is the upkeep.
+}
+
+// These go as any read-ahead does, so they yield the link to misses.
+void Prefetch::warm() {
+  const PageTable& table = context_.table;
+  if (table.count(PageState::loading) > kMostWarming || table.unrecovered_pages() != 0) return;
+  const uint64_t frames = context_.frames.frames_to_warm(table.held() + context_.policy.headroom());
+  if (frames == 0) return;
+  ReadAhead ahead;
+  if (!context_.policy.choose_to_warm(frames, [&](Extent extent) { return table.written(extent); }, ahead))
+    context_.frames.end_warming();
+  start(ahead);
 }
 
 void Prefetch::enlist(const ReadAhead& ahead) {

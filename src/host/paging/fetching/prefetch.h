@@ -45,6 +45,7 @@ class Prefetch {
   // False if it needs a frame and finds none.
   bool grant(Wish wish, bool may_dirty, uint64_t& free_frames);
   void grant_waiting();
+  void warm();
 
   Context& context_;
   Loader& loader_;
