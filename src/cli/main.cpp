@@ -19,7 +19,7 @@ std::vector<Command> all_commands() {
   return {up_command(),         down_command(),
           run_command(),        status_command(),
           top_command(),        explain_command(),
-          set_command(),        set_host_command(),
+          set_command(), is_warm_command(),        set_host_command(),
           drain_command(),      resize_command(),
           ok_to_stop_command(), at_risk_command(),
           forget_command(),     free_ended_boots_command(),

@@ -45,6 +45,7 @@ Command status_command();
 Command top_command();
 Command explain_command();
 Command set_command();
+Command is_warm_command();
 Command set_host_command();
 Command drain_command();
 Command resize_command();

@@ -1,5 +1,6 @@
-// explain and set: one run's share of its host's cache.
+// explain, set and is-warm: one run's share of its host's cache.
 #include <algorithm>
+#include <thread>
 
 #include "admin/container_names.h"
 #include "base/names.h"
@@ -135,7 +136,29 @@ Result<int> set(const Invocation& call) {
   return 0;
 }
 
+// A run that is just starting, or whose host restarts, is not warm yet.
+Result<int> is_warm(const Invocation& call) {
+  constexpr Duration kBetweenQuestions = 50ms;
+  const Instant deadline = clock_now() + call.settings.get<Duration>("wait");
+  for (;; std::this_thread::sleep_for(kBetweenQuestions)) {
+    const Result<Json> run = ask_about_run(call.settings, {{"command", "explain"}});
+    if (run && run->contains("ended_seconds_ago") && clock_now() >= deadline)
+      return fail("'{}' has ended", text_of(*run, "name"));
+    const bool warm = run && run->value("warm", false);
+    if (!warm && clock_now() < deadline) continue;
+    FARFENCE_TRY(run);
+    say(fmt::format("{}: {} is {}.", warm ? "Yes" : "No", text_of(*run, "name"), warm ? "warm" : "not warm yet"));
+    return warm ? 0 : kExitFailure;
+  }
+}
+
 }  // namespace
+
+Command is_warm_command() {
+  const Option wait{"wait", Type::duration, "Wait for up to this long until it is", "0"};
+  return {"is-warm", "Exit with 0 only if a run has filled the cache that it has gained, and meets its goal",
+          operator_options() + Options{kRunOperand, kHostOption, wait}, is_warm};
+}
 
 Command explain_command() {
   return {"explain", "Show what reservation a run needs, and why its quota moved",

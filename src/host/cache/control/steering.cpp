@@ -188,6 +188,7 @@ void Steering::measure_slowdown(SteeredRun& steered, Outlook::Epoch epoch, const
   steered.running = std::lerp(steered.running, running, 0.1);
   steered.waiting = std::lerp(steered.waiting, whole_wait * stall, 0.1);
   steered.tenant.slowed = steered.waiting / steered.running;
+  steered.tenant.slowed_now = whole_wait * stall / running;
   steered.tenant.correction = whole_wait * steered.unstalled / steered.running;
 
   for (const Account* account : steered.accounts) epoch.frames += account->allowance();

@@ -57,6 +57,7 @@ struct Tenant {
   Curve witnessed;
   double stall_now = 0;
   double slowed = 0;      // Its true wait for each unit of running time, over the last seconds.
+  double slowed_now = 0;  // The same in the last epoch.
   double correction = 1;  // Turns those three into its true slowdown, which its processor time shows.
 
   // Kept by the controller.

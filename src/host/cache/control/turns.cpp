@@ -13,6 +13,7 @@ using Line = std::vector<Tenant*>;
 
 // Stall time for each unit of running time.
 constexpr double kThrashing = 0.5;
+constexpr double kPlainlyThrashing = 2;  // Two epochs show that, and so it need not be smoothed.
 constexpr double kSlowed = 0.05;
 
 constexpr double kSpeedUpToJoin = 1.2;
@@ -25,6 +26,9 @@ constexpr Duration kTurnForEachFrame = 500us;  // About ten times what it takes 
 
 double stall_now(const Tenant& job) { return job.stall_now * job.correction; }
 
+bool thrashes_plainly(const Tenant& job) { return job.slowed_now > kPlainlyThrashing; }
+double slowed(const Tenant& job) { return std::max(job.slowed, thrashes_plainly(job) ? job.slowed_now : 0); }
+
 // By turns with all that it needs of `pool`, against having `share` all the time. Both use as many frames.
 struct Prospect {
   double speed_up = 0;
@@ -35,7 +39,7 @@ Prospect prospect_of(const Tenant& job, uint64_t share, uint64_t pool) {
   const double at_share = job.stall.at(static_cast<double>(share));
   if (share <= job.least || at_share == 0) return {};
   // Victims that are freed never return, so their curve can be level although the job would fit.
-  const Curve stall = job.stall.times(std::max(job.correction, job.slowed / at_share))
+  const Curve stall = job.stall.times(std::max(job.correction, slowed(job) / at_share))
                           .falling(static_cast<double>(share), job.whole);
   const auto speed = [&](uint64_t frames) { return 1 / (1 + stall.at(static_cast<double>(frames))); };
   const uint64_t most = std::max(share, std::min(pool, job.limit));
@@ -67,8 +71,8 @@ uint64_t pool_of(const Line& line, std::span<Tenant* const> tenants, uint64_t fr
 }
 
 // Until the count reaches `enough`, or falls back to zero.
-bool has_lasted(int& epochs, bool holds, int enough) {
-  epochs = std::clamp(epochs + (holds ? 1 : -1), 0, enough);
+bool has_lasted(int& epochs, bool holds, int enough, int weight = 1) {
+  epochs = std::clamp(epochs + (holds ? weight : -1), 0, enough);
   return epochs == enough;
 }
 
@@ -92,8 +96,8 @@ void admit(Line& line, std::span<Tenant* const> tenants, uint64_t frames, Instan
   Line wider = line;
   for (Tenant* job : tenants) {
     const bool thrashes =
-        !job->turn && !job->latency && now >= job->no_turn_until && job->slowed > kThrashing;
-    if (has_lasted(job->epochs_of_thrashing, thrashes, kEpochsToJoin)) wider.push_back(job);
+        !job->turn && !job->latency && now >= job->no_turn_until && slowed(*job) > kThrashing;
+    if (has_lasted(job->epochs_of_thrashing, thrashes, kEpochsToJoin, thrashes_plainly(*job) ? 2 : 1)) wider.push_back(job);
   }
   std::ranges::stable_sort(wider.begin() + std::ssize(line), wider.end(), std::greater(), &Tenant::held);
 
