@@ -16,18 +16,14 @@ namespace farfence::cli {
 namespace {
 
 std::vector<Command> all_commands() {
-  return {up_command(),         down_command(),
-          run_command(),        status_command(),
-          top_command(),        explain_command(),
-          set_command(), is_warm_command(),        set_host_command(),
-          drain_command(),      resize_command(),
-          ok_to_stop_command(), at_risk_command(),
-          forget_command(),     free_ended_boots_command(),
-          doctor_command(),     metrics_command(),
-          host_command(),       donor_command(),
-          keygen_command(),     key_command(),
-          admit_command(),      trust_command(),
-          bench_command()};
+  return {up_command(),      down_command(),    run_command(),
+          status_command(),  top_command(),     explain_command(),
+          set_command(),     is_warm_command(), set_host_command(),
+          drain_command(),   resize_command(),  ok_to_stop_command(),
+          at_risk_command(), forget_command(),  free_ended_boots_command(),
+          doctor_command(),  metrics_command(), host_command(),
+          donor_command(),   keygen_command(),  key_command(),
+          admit_command(),   trust_command(),   bench_command()};
 }
 
 std::string placeholder(const Option& option) {

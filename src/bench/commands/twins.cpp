@@ -95,6 +95,8 @@ void add_saving_command(CLI::App& bench) {
                  "A server as for `store`, a language as for `service`, or duckdb or sqlite3")
       ->required();
   add_turn_options(app, *command, 200ms);
+  add_time(app, "--by-goal", command->store.seeking, "Give it --slowdown, and this long to find its size",
+           1s);
   command->invocation.on_run(
       app, [command] { command->invocation.print(run_saving(command->invocation.setup, command->store)); });
 }

@@ -23,6 +23,7 @@ struct GraphStore {
   unsigned most_connections = Values::kClients;
   unsigned rounds = 3;
   bool collect = false;  // Each turn begins with a whole collection, and is longer by that.
+  Duration seeking{};    // For `saving`: how long a goal has to find the size. Without, sizes are tried.
   Duration save_patience = 60s;
   std::string
       scanner;  // A shell command, in place of the built-in scans. Its first output says that it scans.

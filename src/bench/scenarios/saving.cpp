@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <nlohmann/json.hpp>
+
 #include "base/units.h"
 #include "bench/harness/pace.h"
 #include "bench/scenarios/twins.h"
@@ -22,12 +24,35 @@ struct Twinned {
   std::function<double()> time_round;  // A turn of each twin. Gives the far one's slowdown.
 };
 
-double median_slowdown(const Twinned& program, unsigned rounds) {
-  for (unsigned turn = 0; turn < kWarmingTurnsForEachRound * rounds; ++turn) program.far_turn();
+double median_of(const std::function<double()>& time_round, unsigned rounds) {
   std::vector<double> slowdowns(rounds);
-  std::ranges::generate(slowdowns, program.time_round);
+  std::ranges::generate(slowdowns, time_round);
   std::ranges::sort(slowdowns);
   return slowdowns[rounds / 2];
+}
+
+// What it saves, and how much that really slows it.
+Results save_by_goal(const Setup& setup, const GraphStore& options, const Cluster& cluster,
+                     const Twinned& program) {
+  const StolenTime stolen;
+  cluster.give(kFarTwinsRun,
+               static_cast<uint64_t>(kLocalShares[0] * static_cast<double>(program.whole_bytes)));
+  output_of(cluster.command("set") + Command{kFarTwinsRun, "--reserve=0", "--limit=0",
+                                             fmt::format("--slowdown={}", kAllowedSlowdown)});
+  show_progress("finding its size");
+  for (const Instant end = clock_now() + options.seeking; clock_now() < end;) program.far_turn();
+  const double slowdown = median_of(program.time_round, options.rounds);
+  const auto run =
+      nlohmann::json::parse(output_of(cluster.command("explain") + Command{kFarTwinsRun, "--json"}));
+  const double saved = 1 - run.at("quota_bytes").get<double>() / static_cast<double>(program.whole_bytes);
+  Results results{.seed = setup.seed};
+  results.figures = {{"by its goal", "slowdown", Unit::count, slowdown, "goal", kAllowedSlowdown, at_most(1)},
+                     {"saved", "at a slowdown of 5%", Unit::share, saved, "goal", 0.5, at_least(1)}};
+  results.summary = fmt::format(
+      "{} saves {:.0f}% of {}; slowed {:.3f} by its twin and {:.3f} by its count; {:.2f} cores stolen\n",
+      options.server, saved * 100, format_size(program.whole_bytes), slowdown,
+      run.at("goal").value("measured", 1.0), stolen.cores());
+  return results;
 }
 
 // Lowers the program's share until it is clearly too slow. What it saves is that of the last share in the
@@ -36,6 +61,12 @@ Results find_saving(const Setup& setup, const GraphStore& options, const Cluster
                     const Twinned& program) {
   Jobs scans(cluster, setup.seed);
   start_scans_beside_twins(scans);
+  if (options.seeking != Duration()) {
+    const Results results = save_by_goal(setup, options, cluster, program);
+    scans.check();
+    scans.stop();
+    return results;
+  }
   const StolenTime stolen;
   Results results{.seed = setup.seed};
   std::string curve;
@@ -45,7 +76,8 @@ Results find_saving(const Setup& setup, const GraphStore& options, const Cluster
     if (worst > kHopelessSlowdown) break;
     show_progress(fmt::format("{:.0f}% local", share * 100));
     cluster.give(kFarTwinsRun, static_cast<uint64_t>(share * static_cast<double>(program.whole_bytes)));
-    const double slowdown = median_slowdown(program, options.rounds);
+    for (unsigned turn = 0; turn < kWarmingTurnsForEachRound * options.rounds; ++turn) program.far_turn();
+    const double slowdown = median_of(program.time_round, options.rounds);
     scans.check();
     worst = std::max(worst, slowdown);
     if (worst <= kAllowedSlowdown) saved = std::max(1 - share, 0.0);

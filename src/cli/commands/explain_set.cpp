@@ -147,7 +147,8 @@ Result<int> is_warm(const Invocation& call) {
     const bool warm = run && run->value("warm", false);
     if (!warm && clock_now() < deadline) continue;
     FARFENCE_TRY(run);
-    say(fmt::format("{}: {} is {}.", warm ? "Yes" : "No", text_of(*run, "name"), warm ? "warm" : "not warm yet"));
+    say(fmt::format("{}: {} is {}.", warm ? "Yes" : "No", text_of(*run, "name"),
+                    warm ? "warm" : "not warm yet"));
     return warm ? 0 : kExitFailure;
   }
 }

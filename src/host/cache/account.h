@@ -42,6 +42,7 @@ class Account final : public FrameAccount {
   [[nodiscard]] uint64_t reserved() const override { return member_.notice.reserved; }
   [[nodiscard]] bool reservation_waits() const override { return member_.notice.gathering; }
   [[nodiscard]] bool has_headroom_to_fill() const override { return has_headroom_to_fill_; }
+  [[nodiscard]] bool is_service() const override { return member_.notice.is_service; }
   void ask(uint64_t frames) override;
   bool overdraw(uint64_t frames, Overdraft reach) override;
   void give_back(uint64_t frames) override;

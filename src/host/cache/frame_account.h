@@ -59,6 +59,7 @@ class FrameAccount {
   // This process's part of its run's reservation: all of it, once it is the owner. Eviction never takes the
   // mapped pages below its eviction_floor, and the target leaves eviction_slack above that.
   [[nodiscard]] virtual uint64_t reserved() const = 0;
+  [[nodiscard]] virtual bool is_service() const = 0;
   // It is a child whose run has stated headroom, and has yet to use it all.
   [[nodiscard]] virtual bool has_headroom_to_fill() const = 0;
   // A reservation, pinned pages or its full cgroup wait for the frames that are held beyond targets.

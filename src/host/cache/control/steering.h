@@ -57,7 +57,9 @@ class Steering {
  public:
   Steering(LockedLedger& books, const CacheOptions& options);
 
-  SteeredRun& add(RunEntry& run) { return runs_.emplace_back(SteeredRun{.run = &run, .warmed_for = run.promised()}); }
+  SteeredRun& add(RunEntry& run) {
+    return runs_.emplace_back(SteeredRun{.run = &run, .warmed_for = run.promised()});
+  }
   void remove(const SteeredRun& run);
 
   // True while frames are on the move.

@@ -80,7 +80,7 @@ std::optional<uint64_t> Steering::frames_lacking(const SteeredRun& steered) cons
   const Curve stall = steered.tenant.stall.falling(held, steered.tenant.whole);
   const double bearable = stall.at(held) * steered.goal->allowed(window) * window.running / window.missing;
   double size = held + 1;
-  while (stall.at(size) > bearable) size *= 1.01;
+  while (size < steered.tenant.whole && stall.at(size) > bearable) size *= 1.01;
   return static_cast<uint64_t>(size - held);
 }
 

@@ -8,6 +8,7 @@ namespace {
 
 // A run has paid for the fetching once it has missed this share of the pages.
 constexpr double kStreamedPerMissedCost = 1.0 / 128;
+constexpr Duration kCureMemory = 10s;
 
 }  // namespace
 
@@ -23,13 +24,17 @@ bool Steering::order_warming() {
       const uint64_t before = account->warming_to();
       const bool is_chief = run.owner != nullptr ? run.owner == &member : account == steered.largest();
       const uint64_t worth = is_chief && !member.is_copy() ? frames_worth_filling(steered, *account) : 0;
-      const auto empty = static_cast<double>(minus_or_zero(worth, member.notice.held + 2 * eviction_slack(worth)));
+      const auto empty =
+          static_cast<double>(minus_or_zero(worth, member.notice.held + 2 * eviction_slack(worth)));
       const bool has_cause =
           steered.goal ? steered.goal->keeps_missing() : steered.thrashed > kStreamedPerMissedCost * empty;
       // What it has begun to fill may no longer be its to have.
       uint64_t level = std::min(before, std::max(worth, reserved));
       if (has_gained) level = std::max(level, reserved);
-      if (has_cause && empty > 0) level = std::max(level, worth);
+      if (has_cause && empty > 0) {
+        level = std::max(level, worth);
+        if (!steered.tenant.turn) steered.tenant.cured_until = now_ + kCureMemory;
+      }
       if (level != before) account->warm_to(level);
       member.valued = std::max(member.valued, level);  // The next run must not count on the same frames.
       if (level != 0) member.wake();
@@ -46,7 +51,10 @@ uint64_t Steering::frames_worth_filling(const SteeredRun& steered, const Account
   if (steered.goal) return minus_or_zero(std::min({run.enough, run.quota, run.limit()}), relatives);
   if (steered.thrashed < 1 && chief.warming_to() == 0) return 0;
   const uint64_t whole = chief.frames_for_all();
-  if (steered.tenant.turn) return std::min(whole, minus_or_zero(std::min(run.quota, run.limit()), relatives));
+  if (steered.tenant.turn) {
+    const uint64_t given = minus_or_zero(std::min(run.quota, run.limit()), relatives);
+    return given >= whole / 2 ? std::min(given, whole) : 0;
+  }
   uint64_t left = books_.ledger.frames();
   const uint64_t window = window_frames(left, books_.ledger.runs().size());
   for (const RunEntry& other : books_.ledger.runs()) {

@@ -79,6 +79,7 @@ struct Tenant {
   std::optional<Turn> turn;
   int epochs_of_thrashing = 0;
   Instant no_turn_until;
+  Instant cured_until;  // It has just stopped thrashing, by being given all its pages.
 
   [[nodiscard]] bool is_idle() const { return measured.at(0) == 0; }
 };

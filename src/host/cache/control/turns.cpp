@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <utility>
 
 #include "host/cache/ledger/books.h"
@@ -92,12 +93,23 @@ void dismiss(Line& line, uint64_t pool, Instant now) {
 }
 
 // Jobs must first have filled most of their frames. Of those that join together, the largest goes first.
+// One that has just been cured joins those that still thrash, since they would otherwise take its frames.
 void admit(Line& line, std::span<Tenant* const> tenants, uint64_t frames, Instant now) {
+  const auto may_join = [&](const Tenant& job) {
+    return !job.turn && !job.latency && now >= job.no_turn_until;
+  };
   Line wider = line;
   for (Tenant* job : tenants) {
-    const bool thrashes =
-        !job->turn && !job->latency && now >= job->no_turn_until && slowed(*job) > kThrashing;
-    if (has_lasted(job->epochs_of_thrashing, thrashes, kEpochsToJoin, thrashes_plainly(*job) ? 2 : 1)) wider.push_back(job);
+    const bool thrashes = may_join(*job) && slowed(*job) > kThrashing;
+    if (has_lasted(job->epochs_of_thrashing, thrashes, kEpochsToJoin, thrashes_plainly(*job) ? 2 : 1))
+      wider.push_back(job);
+  }
+  const auto is_cured = [&](const Tenant* job) {
+    return now < job->cured_until && job->held > job->fair_share;
+  };
+  for (Tenant* job : tenants) {
+    if (!wider.empty() && std::ranges::count(wider, job) == 0 && may_join(*job) && is_cured(job))
+      wider.push_back(job);
   }
   std::ranges::stable_sort(wider.begin() + std::ssize(line), wider.end(), std::greater(), &Tenant::held);
 
@@ -108,11 +120,15 @@ void admit(Line& line, std::span<Tenant* const> tenants, uint64_t frames, Instan
     uint64_t held = 0;
     for (const Tenant* job : wider) held += job->held;
     const auto stays_out = [&](const Tenant* job) {
-      return !job->turn && (held < pool * 3 / 4 || prospect_of(*job, share, pool).speed_up < kSpeedUpToJoin);
+      const bool gains = is_cured(job) || prospect_of(*job, share, pool).speed_up >= kSpeedUpToJoin;
+      return !job->turn && (held < pool * 3 / 4 || !gains);
     };
     if (std::erase_if(wider, stays_out) > 0) continue;
-    for (size_t i = line.size(); i < wider.size(); ++i)
-      wider[i]->turn = Turn{.need = prospect_of(*wider[i], share, pool).frames * 9 / 8};  // With read-ahead.
+    if (line.empty() && std::ranges::all_of(wider, is_cured)) break;
+    for (Tenant* job : wider | std::views::drop(line.size())) {
+      const uint64_t with_read_ahead = prospect_of(*job, share, pool).frames * 9 / 8;
+      job->turn = Turn{.need = std::max(with_read_ahead, is_cured(job) ? job->held : 0)};
+    }
     line = wider;
     return;
   }

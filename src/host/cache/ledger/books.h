@@ -63,9 +63,10 @@ struct Notice {
   std::atomic<uint64_t> stuck;         // Likewise.
   std::atomic<uint64_t> in_outbox;     // Likewise.
   std::atomic<uint64_t> outbox_slots;  // Likewise.
-  std::atomic<bool> refused;           // It asked beyond its target since the last tick.
-  std::atomic<bool> waiting;           // It asked within its target, and the pool was empty.
-  std::atomic<bool> gathering;         // Some reservation, pinned pages or its full cgroup wait for frames.
+  std::atomic<bool> is_service;
+  std::atomic<bool> refused;    // It asked beyond its target since the last tick.
+  std::atomic<bool> waiting;    // It asked within its target, and the pool was empty.
+  std::atomic<bool> gathering;  // Some reservation, pinned pages or its full cgroup wait for frames.
 };
 
 struct RunEntry;

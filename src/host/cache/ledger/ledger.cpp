@@ -88,6 +88,7 @@ void publish(Member& member, bool gathering, uint64_t frames) {
   if (member.notice.most_leaving.exchange(slots) > slots && member.notice.outbox_slots > slots) member.wake();
   member.notice.gathering = gathering || room.spare() == 0;
   member.notice.reserved = member.reserved;
+  member.notice.is_service = member.run->latency();
   const uint64_t target = member.target + member.shared();
   const uint64_t before = member.notice.target.exchange(target);
   if (before == target) return;

@@ -5,8 +5,8 @@
 
 namespace farfence::host {
 
-// Which pages to fetch into frames that a process has gained, the likeliest first: those that have lately been
-// evicted, then others that were missed at some time, and last those that only a scan has passed.
+// Which pages to fetch into frames that a process has gained, the likeliest first: those that have lately
+// been evicted, then others that were missed at some time, and last those that only a scan has passed.
 class Warming {
  public:
   Warming(PageQueues& queues, const Replacement& replacement, const IsStored& is_stored)
