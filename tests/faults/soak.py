@@ -39,6 +39,14 @@ FLEETS = {
 TAKEOVERS = itertools.cycle(turn for way in (signal.SIGKILL, signal.SIGUSR2, signal.SIGTERM)
                             for host in ("host0", "host1") for turn in (None, None, (host, way)))
 
+# Raised reservations are warmed, and goals move their runs' limits. Some may be refused.
+SHARES = itertools.cycle([
+    ("host0", "forking", "--reserve=8M", "--limit=8M"), ("host1", "looking", "--slowdown=50", "--limit=0"),
+    ("host1", "steady", "--reserve=8M", "--limit=8M"), ("host0", "forking", "--reserve=2M", "--limit=4M"),
+    ("host0", "forking", "--slowdown=20"), ("host1", "steady", "--reserve=2M", "--limit=4M"),
+    ("host1", "holding", "--slowdown=100"),
+])
+
 
 def start_recorders(rig):
     allocating = rig.recorder("allocating", host=1, roles="rwsa", reserve=2 * MiB)
@@ -80,6 +88,7 @@ def fill_all_but(rig, mib):
 
 def disturb(rig, dice, working):
     """Like hinder, with more kinds. Every third begins in the middle of a takeover, if a successor is ready."""
+    rig.cli("set", "--host", *next(SHARES), check=False)
     if (takeover := next(TAKEOVERS)) and takeover[0] in rig.hosts and rig.successor(takeover[0]):
         rig.replace_daemon(*takeover)
     kind = dice.choice(["garble", "stop", "drain", *["hinder"] * 6])
