@@ -76,7 +76,7 @@ struct WatchedQuota {
 };
 
 // In three minutes. Each touches `rate` pages for each second of thinking.
-int most_reversals_among_steady_programs(uint32_t runs, double rate, uint64_t seed = 0) {
+int most_reversals_among_steady_programs(uint32_t runs, double rate) {
   constexpr uint32_t kMebibyte = 256;
   const uint64_t cache = uint64_t{512} * kMebibyte * runs / 48;
   std::vector<bench::Program> programs;
@@ -86,7 +86,7 @@ int most_reversals_among_steady_programs(uint32_t runs, double rate, uint64_t se
                         .pages = 40 * kMebibyte,
                         .rate = rate,
                         .hot = (6 + i % 6 * 4) * kMebibyte,
-                        .seed = 100 * seed + i + 1,
+                        .seed = i + 1,
                         .latency = i % 3 == 0});
   }
   const auto host = make_sim_host({cache});
@@ -104,14 +104,6 @@ int most_reversals_among_steady_programs(uint32_t runs, double rate, uint64_t se
 
 TEST(Controller, ReversesTheQuotasOf48SteadyProgramsOnceAMinuteAtMost) {
   EXPECT_LE(most_reversals_among_steady_programs(kRuns, 4000), 3);
-}
-
-TEST(Controller, TEMP) {
-  for (double rate : {8000, 15000, 30000, 80000})
-    for (int seed : {1, 2})
-      printf("runs %s rate %g: %d\n", getenv("RUNS"), rate,
-             most_reversals_among_steady_programs(atoi(getenv("RUNS")), rate, seed)),
-          fflush(stdout);
 }
 
 TEST(Controller, NorMoreOftenIfJobsTakeTurns) {

@@ -63,6 +63,35 @@ TEST(Turns, DoNotLetTheNextInLineFollowEveryChangeOfThePool) {
   EXPECT_EQ(left_of(1000, 61s), 600);
 }
 
+TEST(Turns, DoNotLetAQuotaFollowAPoolThatKeepsSwinging) {
+  host::Controller controller(1000, {});
+  host::Tenant first{
+      .limit = 1000, .stall_now = 1, .epochs = 100, .turn = host::Turn{.place = 0, .need = 600}};
+  host::Tenant next = first;
+  next.turn->place = 1;
+  int falls = 0;
+  for (Duration time = 1h; time < 1h + 55s; time += 1s) {
+    const uint64_t before = next.quota;
+    controller.step(std::array{&first, &next}, time % 2s == 0s ? 1200 : 900, Instant(time));
+    falls += next.quota < before ? 1 : 0;
+  }
+  EXPECT_EQ(falls, 2);
+}
+
+TEST(Turns, BeginWithinASecond) {
+  const auto programs = kHost.prepare({job(0.8), job(0.8)});
+  const auto testbed = kHost.start(programs);
+  testbed->run_for(900ms);
+  EXPECT_TRUE(takes_turns(*testbed, programs[0]));
+}
+
+TEST(Turns, AreTakenByScansThatFitOnlyOneAtATime) {
+  const Program scan{.name = "scan", .shape = Shape::scan, .pages = kHost.frames(0.6), .rate = 2'000'000};
+  const auto testbed = kHost.start(kHost.prepare({scan, scan, scan}));
+  testbed->run_for(5s);
+  EXPECT_LT(Trace(*testbed, 5s, 1s).miss_ratio(0), 0.01);
+}
+
 TEST(Turns, AreNotForJobsThatWouldNotFitAlone) { EXPECT_FALSE(ever_take_turns(job(3))); }
 
 TEST(Turns, AreNotForJobsWhoseManyThreadsEachWaitALittle) {

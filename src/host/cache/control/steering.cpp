@@ -197,7 +197,6 @@ void Steering::measure_slowdown(SteeredRun& steered, Outlook::Epoch epoch, const
   steered.running = std::lerp(steered.running, running, 0.1);
   steered.waiting = std::lerp(steered.waiting, whole_wait * stall, 0.1);
   steered.tenant.slowed = steered.waiting / steered.running;
-  steered.tenant.slowed_now = whole_wait * stall / running;
   steered.tenant.correction = whole_wait * steered.unstalled / steered.running;
 
   for (const Account* account : steered.accounts) epoch.frames += account->allowance();
@@ -209,6 +208,7 @@ void Steering::measure_slowdown(SteeredRun& steered, Outlook::Epoch epoch, const
   const double in_program = to_seconds(steered.user_use.take(user_clock_, steered.pids)) / seconds;
   const double spinning = steered.tenant.latency ? missing : 0;
   epoch.running = std::max({1 - waiting, in_program - spinning, kLeastRunningPerWait * waiting});
+  steered.tenant.slowed_now = steered.behaviour() == Behaviour::scanning ? 0 : missing / epoch.running;
   steered.outlook.add(epoch, misses, controller_.sizes());
 }
 

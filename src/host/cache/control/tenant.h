@@ -57,7 +57,7 @@ struct Tenant {
   Curve witnessed;
   double stall_now = 0;
   double slowed = 0;      // Its true wait for each unit of running time, over the last seconds.
-  double slowed_now = 0;  // The same in the last epoch.
+  double slowed_now = 0;  // The same as measured in the last epoch, unless it scans.
   double correction = 1;  // Turns those three into its true slowdown, which its processor time shows.
 
   // Kept by the controller.
@@ -81,6 +81,7 @@ struct Tenant {
   Instant no_turn_until;
   Instant cured_until;  // It has just stopped thrashing, by being given all its pages.
 
+  [[nodiscard]] bool has_turned_twice(Instant now) const { return was_turned_early && now < held_until; }
   [[nodiscard]] bool is_idle() const { return measured.at(0) == 0; }
 };
 

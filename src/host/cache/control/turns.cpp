@@ -96,7 +96,7 @@ void dismiss(Line& line, uint64_t pool, Instant now) {
 // One that has just been cured joins those that still thrash, since they would otherwise take its frames.
 void admit(Line& line, std::span<Tenant* const> tenants, uint64_t frames, Instant now) {
   const auto may_join = [&](const Tenant& job) {
-    return !job.turn && !job.latency && now >= job.no_turn_until;
+    return !job.turn && !job.latency && now >= job.no_turn_until && !job.has_turned_twice(now);
   };
   Line wider = line;
   for (Tenant* job : tenants) {
@@ -146,8 +146,8 @@ void rotate(Line& line, Instant now) {
 
 // A curve only guesses at what a job needs, so that grows for as long as the job is slowed. One that has had
 // to give way grows no more until it moves up or all its need fits, or it would follow every change of the
-// pool.
-void deal(const Line& line, uint64_t pool) {
+// pool. If its quota has just turned twice and fallen, it grows only at the front.
+void deal(const Line& line, uint64_t pool, Instant now) {
   for (const Tenant* job : line) pool = minus_or_zero(pool, job->least);
   for (size_t place = 0; Tenant * job : line) {
     Turn& turn = *job->turn;
@@ -156,6 +156,8 @@ void deal(const Line& line, uint64_t pool) {
     if (stall_now(*job) > kSlowed) turn.need = std::max(turn.need, job->usable);
     uint64_t wanted = std::min(turn.need, job->limit);
     if (turn.was_cut && job->least + pool < wanted) wanted = turn.frames;
+    if (turn.place != 0 && job->direction < 0 && job->has_turned_twice(now))
+      wanted = std::min(wanted, job->quota);
     const uint64_t more = std::min(pool, minus_or_zero(wanted, job->least));
     turn.was_cut |= job->least + more < turn.frames;
     turn.frames = job->least + more;
@@ -174,7 +176,7 @@ void arrange_turns(std::span<Tenant* const> tenants, uint64_t frames, Instant no
   admit(line, tenants, frames, now);
   if (line.empty()) return;
   rotate(line, now);
-  deal(line, pool_of(line, tenants, frames));
+  deal(line, pool_of(line, tenants, frames), now);
 }
 
 }  // namespace farfence::host
