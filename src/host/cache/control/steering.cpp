@@ -98,12 +98,14 @@ bool Steering::tick(Instant now) {
 }
 
 void Steering::take_step(Instant now) {
-  constexpr double kThrashingShare = 0.2;  // Of one thread's time.
+  constexpr double kThrashingShare = 0.2;      // Of one thread's time.
+  constexpr Duration kLongestStumble = 500ms;  // Of a scan, as when it begins another pass.
   const Duration length = now - std::exchange(step_start_, now);
   for (SteeredRun& steered : runs_) {
     Account::Stalls stalls;
     for (Account* account : steered.accounts) stalls += account->take_stalls(Account::for_step);
-    if (stalls.time > kThrashingShare * length && steered.behaviour() != Behaviour::scanning) {
+    if (steered.behaviour() == Behaviour::scanning) steered.last_scanned = now;
+    if (stalls.time > kThrashingShare * length && now - steered.last_scanned > kLongestStumble) {
       steered.thrashed += static_cast<double>(stalls.misses);
     } else {
       steered.thrashed /= 4;

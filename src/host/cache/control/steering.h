@@ -42,8 +42,9 @@ struct SteeredRun {
   std::optional<Goal> goal;
   Instant last_had_enough;    // For that goal.
   uint64_t least_frames = 0;  // Its reservation, or a window.
-  double thrashed = 0;        // Its misses, for as long as they have taken much of its time.
-  uint64_t warmed_for = 0;    // The reservation that it has had the pages for.
+  Instant last_scanned;
+  double thrashed = 0;      // Its misses, for as long as they have taken much of its time.
+  uint64_t warmed_for = 0;  // The reservation that it has had the pages for.
 
   // Null if it has no process.
   [[nodiscard]] Account* largest() const;
