@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <span>
+#include <utility>
 
 namespace farfence::host {
 namespace {
@@ -11,6 +12,7 @@ constexpr uint32_t kLongestTinyRun = 24;
 constexpr Duration kMemory = 1s;
 constexpr double kMissesJudged = 32;
 constexpr double kShareThatExplainsAll = 0.2;
+constexpr uint32_t kMostCloseMisses = 32;
 constexpr uint64_t kStepsUnread = 4;
 constexpr uint64_t kMostRunsAmongRegions = 16;
 constexpr uint64_t kStepsOfHeadroom = 4;
@@ -19,6 +21,9 @@ constexpr uint64_t kMostHeadroom = 2048;
 }  // namespace
 
 RunReader::Outcome RunReader::on_miss(Page page, bool write, Instant now, uint64_t budget, ReadAhead& ahead) {
+  // A plan for tiny runs can seem to fit a long one, which it would then fetch a page or two at a time.
+  close_misses_ = page - std::exchange(last_miss_, page) <= 2 ? close_misses_ + 1 : 0;
+  if (close_misses_ == kMostCloseMisses) return {.finding = Finding::stream, .stream_length = close_misses_};
   share_in_runs_ -= share_in_runs_ / kMissesJudged;
   const bool marker = awaits(page, now);
   const std::optional<PageRuns::Step> step =
