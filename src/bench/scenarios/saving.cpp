@@ -14,6 +14,7 @@ namespace {
 constexpr double kAllowedSlowdown = 1.05;
 // The pager sees no hits, so a smaller share first costs hot pages too.
 constexpr unsigned kWarmingTurnsForEachRound = 3;
+constexpr Duration kTraining = 3s;
 constexpr double kHopelessSlowdown = 1.3;
 // Of the native twin's memory. With the first, everything is cached.
 constexpr std::array kLocalShares = {1.2, 0.9, 0.8, 0.7, 0.6, 0.5, 0.35, 0.25};
@@ -31,16 +32,21 @@ double median_of(const std::function<double()>& time_round, unsigned rounds) {
   return slowdowns[rounds / 2];
 }
 
+void work_for(const Twinned& program, Duration duration) {
+  for (const Instant end = clock_now() + duration; clock_now() < end;) program.far_turn();
+}
+
 // What it saves, and how much that really slows it.
 Results save_by_goal(const Setup& setup, const GraphStore& options, const Cluster& cluster,
                      const Twinned& program) {
   const StolenTime stolen;
-  cluster.give(kFarTwinsRun,
-               static_cast<uint64_t>(kLocalShares[0] * static_cast<double>(program.whole_bytes)));
+  // Within its goal, it would take minutes to miss each hot page once, and so to show which those are.
+  cluster.give(kFarTwinsRun, program.whole_bytes / 2);
+  work_for(program, kTraining);
   output_of(cluster.command("set") + Command{kFarTwinsRun, "--reserve=0", "--limit=0",
                                              fmt::format("--slowdown={}", kAllowedSlowdown)});
   show_progress("finding its size");
-  for (const Instant end = clock_now() + options.seeking; clock_now() < end;) program.far_turn();
+  work_for(program, options.seeking);
   const double slowdown = median_of(program.time_round, options.rounds);
   const auto run =
       nlohmann::json::parse(output_of(cluster.command("explain") + Command{kFarTwinsRun, "--json"}));
