@@ -65,6 +65,11 @@ bool Account::has_room_to_copy(uint64_t pages) {
   return true;
 }
 
+bool Account::has_memory_to_spare(uint64_t pages) {
+  const std::scoped_lock lock(books_.mutex);
+  return member_.run->cgroups_of(member_).spare() >= pages;
+}
+
 // A child that has given its pages up does not count.
 Copying Account::ask_to_copy() {
   const std::scoped_lock lock(books_.mutex);

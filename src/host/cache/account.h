@@ -52,6 +52,7 @@ class Account final : public FrameAccount {
   bool may_fork(uint64_t changes) override;
   bool lock(uint64_t pages) override;
   bool has_room_to_copy(uint64_t pages) override;
+  bool has_memory_to_spare(uint64_t pages) override;
   Copying ask_to_copy() override;
   void end_grace() override;
   void take_over() override;

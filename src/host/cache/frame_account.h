@@ -89,6 +89,8 @@ class FrameAccount {
   // Whether its cgroups could take a copy of so many pages, as a parent's writes after fork may make. If so,
   // they keep that room until its children have frames for those pages, or have given them up.
   [[nodiscard]] virtual bool has_room_to_copy(uint64_t pages) = 0;
+  // Whether its cgroups have so much memory that nobody has been promised. It takes none.
+  [[nodiscard]] virtual bool has_memory_to_spare(uint64_t pages) = 0;
   // For a parent that had none, before each such write.
   [[nodiscard]] virtual Copying ask_to_copy() = 0;
   // A new child is copying its pages, and so needs frames for them now.

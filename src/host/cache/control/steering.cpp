@@ -80,20 +80,6 @@ bool Steering::tick(Instant now) {
   for (const SteeredRun& steered : runs_) {
     for (Account* account : steered.accounts) account->update_member();
   }
-  if (static FILE* log = getenv("GOALS_LOG") ? fopen(getenv("GOALS_LOG"), "w") : nullptr;
-      log && now == step_start_ && !runs_.empty()) {  // TEMP
-    fprintf(log, "%8.2f", fmod(to_seconds(now.time_since_epoch()), 1000));
-    for (auto& s : runs_)
-      fprintf(log, " %s%c%3lu/%-3lu%s%s", s.run->name.substr(s.run->name.size() - 2).c_str(),
-              "RFSI"[int(s.behaviour())], s.run->allowance / 256,
-              s.largest() ? s.largest()->gauge().written_pages() / 256 : 0,
-              s.largest() && s.largest()->warming_to() ? "w"
-              : s.thrashed > 1                         ? "!"
-                                                       : " ",
-              s.tenant.turn ? std::to_string(s.tenant.turn->place).c_str() : " ");
-    fprintf(log, "\n");
-    fflush(log);
-  }  // TEMP
   return books_.ledger.tick(now) || warming;
 }
 

@@ -65,7 +65,7 @@ class RunReader {
   Instant scanning_until_;
   Page last_miss_ = 0;
   uint32_t close_misses_ = 0;  // In a row, each just above the last.
-  double share_in_runs_ = 0;  // Of the latest misses.
+  double share_in_runs_ = 0;   // Of the latest misses.
   uint32_t last_step_ = 0;
 };
 
