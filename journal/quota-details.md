@@ -104,4 +104,4 @@ The policy keeps two bytes for each page touched, 4 to 12 more for each resident
 ## Measuring the controller
 
 `farfence bench quotas CASE...` runs real processes on a cluster of its own, and `build/tests/cache-sim` runs the same cases in simulation. The cases are
-`scans`, `hog`, `shapes`, `shuffled`, `varied`, `gainers`, `turns`, `settling`, `twins`, `steady`, `swinging`, `splits`, `curves` and `replacement`. [quota-figures.md](quota-figures.md) has figures from 0.1.0.
+`scans`, `hog`, `shapes`, `shuffled`, `varied`, `gainers`, `turns`, `goals`, `settling`, `twins`, `steady`, `swinging`, `splits`, `curves` and `replacement`. [quota-figures.md](quota-figures.md) has figures from 0.1.0.
