@@ -58,6 +58,14 @@ class Intake {
   std::optional<KeptRequest> kept_;
 };
 
+constexpr uint32_t kMostForServices = 12;
+
+// See ThreadCount.
+uint32_t most_at_ease(Traffic traffic, uint32_t cores) {
+  const uint32_t for_services = std::min(cores * 3 / 4, kMostForServices);
+  return std::max(traffic == Traffic::urgent ? for_services : for_services / 2, 1U);
+}
+
 }  // namespace
 
 bool holds_up_scan(Bytes request) {
@@ -69,13 +77,15 @@ bool holds_up_scan(Bytes request) {
 }
 
 uint32_t Readers::most_threads(Traffic traffic) {
-  const uint32_t cores = std::min(usable_cores(), 16U);
-  return std::max(traffic == Traffic::urgent ? cores * 3 / 4 : cores * 3 / 8, 1U);
+  const uint32_t cores = usable_cores();
+  const bool may_take_all = traffic == Traffic::urgent && cores > 2;
+  return may_take_all ? std::min(cores, kMostForServices) : most_at_ease(traffic, cores);
 }
 
 Readers::Readers(const Options& options, net::Listener& listener, Crowding& crowding,
                  const Event& count_changed, Saturation& saturation, Serve serve)
     : options_(options),
+      most_at_ease_(most_at_ease(options.traffic, usable_cores())),
       listener_(listener),
       crowding_(crowding),
       count_changed_(count_changed),
@@ -139,7 +149,7 @@ void Readers::work(size_t index) {
   set_precedence(options_.precedence);
   const auto port = listener_.open_port_at(options_.traffic, index);
   Intake intake(*port);
-  ThreadCount count(listener_.sockets(options_.traffic), options_.most_busy);
+  ThreadCount count(listener_.sockets(options_.traffic), options_.most_busy, most_at_ease_);
   Saturation::Tally tally(saturation_, listener_.sockets(options_.traffic));
   Spinner spinner;
   LatestRead latest;

@@ -49,6 +49,7 @@ class Readers {
   void work(size_t index);
 
   const Options options_;
+  const uint32_t most_at_ease_;
   net::Listener& listener_;
   Crowding& crowding_;
   const Event& count_changed_;

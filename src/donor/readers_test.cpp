@@ -214,6 +214,20 @@ TEST_F(Counting, ALoadAtTheBorderKeepsItsThreads) {
   EXPECT_EQ(run(190'000, 300ms) + run(205'000, 300ms), 0);
 }
 
+TEST(ThreadCount, TheLastCoresAreTakenOnlyWhenTheOthersAreNearlyFull) {
+  const auto threads_for = [](int64_t rate) {
+    ThreadCount count(4, 0.5, /*most_at_ease=*/3);
+    size_t threads = 1;
+    for (Instant now{}; now < Instant(1s); now += Duration(1s) * threads / rate) {
+      count.add_request(10us, threads);
+      threads = count.wanted(now);
+    }
+    return threads;
+  };
+  EXPECT_EQ(threads_for(200'000), 3U);
+  EXPECT_EQ(threads_for(280'000), 4U);
+}
+
 TEST_F(Counting, AThreadThatLacksACoreCallsForNoMore) { EXPECT_EQ(run(1000, 1s, 1ms), 0); }
 
 }  // namespace
