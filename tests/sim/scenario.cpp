@@ -16,6 +16,7 @@ namespace {
 
 // The promise is ten minutes for terabytes. These fleets hold megabytes.
 constexpr Duration kRecoverWithin = 30s;
+constexpr Duration kTimeToTakeBack = 25s;  // Two restarts, each by a routine heartbeat, and then a trial.
 constexpr Duration kLongestStall = 250ms;
 constexpr Duration kLongestStallByAilment = 1s;
 constexpr Duration kAilmentFoundWithin = 10s;
@@ -49,7 +50,8 @@ class Scenario {
       for (uint32_t rounds = stage_.between(4, 14); rounds > 0; --rounds) run_round();
     }
     FARFENCE_CHECK(wait_until([&] { return mischief_.is_over(); }));
-    require(wait_until([&] { return hosts_that_find_ailing(nullptr) == 0; }),
+    const auto all_are_sound = [&] { return hosts_that_find_ailing(nullptr) == 0; };
+    require(wait_until(all_are_sound) || wait_until(all_are_sound, distrust_left()),
             "health: a donor is not taken back");
     recover();
     read_everything();
@@ -177,23 +179,37 @@ class Scenario {
   }
 
   // With null, this counts each host once for every living donor that it finds ailing.
-  [[nodiscard]] size_t hosts_that_find_ailing(const DonorNode* donor) const {
+  [[nodiscard]] size_t hosts_that_find_ailing(const DonorNode* donor,
+                                              host::Ailment except = host::Ailment::none) const {
     size_t count = 0;
     for (const HostNode& host : world_.hosts) {
       if (host.daemon() == nullptr) continue;
       for (const host::DonorReport& report : host.daemon()->fleet.report()) {
         const bool dead = report.view.address == Address{} || (mischief_.dead_donor() != nullptr &&
                                                                report.name == mischief_.dead_donor()->name());
-        count += size_t{report.view.ailing() && (donor != nullptr ? report.name == donor->name() : !dead)};
+        count += size_t{report.view.ailing() && report.view.ailment != except &&
+                        (donor != nullptr ? report.name == donor->name() : !dead)};
       }
     }
     return count;
   }
 
-  bool wait_until(const std::function<bool()>& done) {
+  // One that has restarted too often must run for twice its last life. Zero if any ails for another reason.
+  [[nodiscard]] Duration distrust_left() const {
+    Duration left{};
+    for (const DonorNode& donor : world_.donors) {
+      if (donor.store() == nullptr || hosts_that_find_ailing(&donor) == 0) continue;
+      const Duration own = donor.started_at + 2 * donor.last_life + kTimeToTakeBack - stage_.now();
+      if (own <= Duration{} || hosts_that_find_ailing(&donor, host::Ailment::restarting) != 0) return {};
+      left = std::max(left, own);
+    }
+    return left;
+  }
+
+  bool wait_until(const std::function<bool()>& done, Duration longest = kRecoverWithin) {
     const Instant start = stage_.now();
     for (; !done(); stage_.schedule.run_for(1ms + (stage_.now() - start) / 4)) {
-      if (stage_.now() - start > kRecoverWithin) return false;
+      if (stage_.now() - start > longest) return false;
       for (HostNode& host : world_.hosts) host.reap();
     }
     return true;

@@ -46,6 +46,7 @@ DonorNode::DonorNode(Stage& stage, const Plan& plan,
 }
 
 void DonorNode::start() {
+  last_life = stage_.now() - std::exchange(started_at, stage_.now());
   if (running_) return;
   running_ = std::make_unique<Running>(*this);
 }

@@ -44,6 +44,8 @@ class DonorNode final : private donor::Responder {
   }
   void forget_earlier_boots();  // As an operator would. Half of the donors also do it unasked.
   Instant paused_until{};
+  Instant started_at{};
+  Duration last_life{};  // From the start before that.
 
   // Faults that leave its heartbeats answered. The transport mends a path that drops large packets, so here
   // that stands for one that it cannot mend.
