@@ -4,9 +4,11 @@
 import argparse
 import contextlib
 import json
+import re
 import statistics
 import sys
 import time
+from collections import Counter
 
 from crowd import Program, await_warm, finish
 from local_cluster import BUILD, Cluster, GiB, MiB
@@ -65,6 +67,27 @@ def fleet(hosts=300, donors=40, donor_mib=512, rate=2, idle_seconds=10):
         record = finish(programs)
         for longest in "longest_read_us", "longest_write_us":
             figures[longest] = max(second[longest] for second in record["seconds"].values())
+        return figures | {key: record[key] for key in ("failed", "accesses", "wrong_reads")}
+
+
+def calm(hosts=300, donors=40, size_mib=24, rate=200, seconds=10):
+    """Each host makes single random accesses, half of them writes. Counts the verdicts on donors, and kills one."""
+    donor_size = f"{4 * size_mib * hosts // donors + 64}M"
+    with Cluster(hosts=hosts, donors=donors, cache="16M", donor_size=donor_size) as cluster, \
+            contextlib.ExitStack() as stack:
+        programs = [stack.enter_context(Program(cluster.socket(host), {"limit": "4M"}, "random", size=f"{size_mib}M",
+                                                writes=0.5, batch=1, rate=rate)) for host in range(hosts)]
+        await_warm(programs)
+        time.sleep(seconds)
+        figures = {"verdicts": Counter(re.findall(r"donor\d+ is (late|silent|down|deaf|far slower)",
+                                                  "".join(cluster.logs().values())))}
+        for command in ["status"], ["metrics", "--once"]:
+            began = time.monotonic()
+            cluster.cli(*command)
+            figures[command[0] + "_seconds"] = round(time.monotonic() - began, 2)
+        figures["pulled_mib"] = sum(donor["counters"]["pages_pulled"] for donor in cluster.status()["donors"]) // 256
+        figures |= kill_and_repair(cluster)
+        record = finish(programs)
         return figures | {key: record[key] for key in ("failed", "accesses", "wrong_reads")}
 
 
@@ -248,4 +271,4 @@ def run_scenario(description, *scenarios):
 
 
 if __name__ == "__main__":
-    raise SystemExit(run_scenario(__doc__, fleet, light, saturated, repair, throughput, host, metadata))
+    raise SystemExit(run_scenario(__doc__, fleet, calm, light, saturated, repair, throughput, host, metadata))
