@@ -206,7 +206,8 @@ struct Looks {
   alignas(64) std::atomic<uint64_t> made;
   std::atomic<uint64_t> skipped;  // At places where they have not paid.
   std::atomic<uint64_t> pages_found;
-  std::atomic<uint64_t> pages_guessed;  // Of those.
+  std::atomic<uint64_t> pages_guessed;      // Of those.
+  std::atomic<int64_t> microseconds_saved;  // If each was used. It may be negative.
 };
 
 // ---- Previews: a thread that hints a page in order to copy from it is given the bytes before it is mapped.

@@ -26,12 +26,13 @@ void print_looks(const Json& run) {
   }
   const double found = looks.at("pages_found");
   const double waits = looks.at("made").get<double>() + looks.at("skipped").get<double>();
-  say(
-      fmt::format("Looking ahead is {}. In {:.0f} waits it has found {:.0f} further pages, {} of them after "
-                  "a guess. That "
-                  "has saved up to {:.0f}% of the waits.",
-                  looks.at("on") ? "on" : "off", waits, found, looks.at("pages_guessed").get<uint64_t>(),
-                  100 * found / std::max(waits + found, 1.0)));
+  const double saved = looks.value("seconds_saved", 0.0);
+  say(fmt::format(
+      "Looking ahead is {}. In {:.0f} waits it has found {:.0f} further pages, {} of them after a guess.",
+      looks.at("on") ? "on" : "off", waits, found, looks.at("pages_guessed").get<uint64_t>()));
+  say(saved > 0 ? fmt::format("That has saved its threads up to {:.0f}% of their waits, and {:.2f} s.",
+                              100 * found / std::max(waits + found, 1.0), saved)
+                : "That has saved no time so far.");
 }
 
 }  // namespace farfence::cli

@@ -7,16 +7,24 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <atomic>
 #include <optional>
 
 #include "client/os/kernel.h"
 
 namespace farfence::client {
 
+// Those under way. Each holds the lock on the address space, which others had better not wait for.
+inline constinit std::atomic<int> migrations = 0;
+
 // It fails for a page with a reference to spare. With no nodes named, every other page is migrated, unless
 // another process maps it too. See host/paging/evicting/examiner.h for those.
 inline long migrate(uintptr_t address, size_t bytes) {
-  return raw_system_call(SYS_mbind, {address, bytes, MPOL_LOCAL, 0, 0, MPOL_MF_MOVE | MPOL_MF_STRICT});
+  ++migrations;
+  const long result =
+      raw_system_call(SYS_mbind, {address, bytes, MPOL_LOCAL, 0, 0, MPOL_MF_MOVE | MPOL_MF_STRICT});
+  --migrations;
+  return result;
 }
 
 // Its policy has split the mapping.

@@ -3,9 +3,13 @@
 //
 // It copies a page only if that is in the page table, so it waits for no file, swap or other userfaultfd, and
 // makes no page appear. Neither of the two calls reaches a device's memory.
+//
+// The one exception is the page at the thread's own stack pointer, once the kernel has copied it. No program
+// can take that from a running thread, whose next call, return or signal would use it.
 #pragma once
 
 #include <array>
+#include <span>
 
 #include "client/os/pages.h"
 
@@ -15,10 +19,12 @@ namespace farfence::client::look {
 // the less its page changes. Old contents can only give wrong hints. All zeros is a valid, empty one.
 class LocalCopies {
  public:
-  // The top of the thread's stack is copied for each look.
+  // The top of the thread's stack is copied anew for each look.
   void begin_look(uintptr_t stack);
   // Null if it cannot be read. It stays valid until the next look begins.
   const std::byte* find(uintptr_t page);
+  // Unless it has done so in this look. The copy stays where it is.
+  void renew_if_kept(uintptr_t page);
 
  private:
   static constexpr size_t kWays = 4;
@@ -34,16 +40,17 @@ class LocalCopies {
     bool is_readable;
   };
 
-  const std::byte* find_recent(uintptr_t page);
-  void renew(Copy& copy);
+  std::span<Copy> ways_for(uintptr_t page);
+  [[nodiscard]] bool is_at_stack_pointer(uintptr_t page) const;
+  [[nodiscard]] uintptr_t page_of_callers() const { return page_start(stack_ - 1) + kPageBytes; }
+  bool renew(Copy& copy);  // False if it has left the old one.
+  void read_directly(Copy& copy);
   Contents& contents_of(const Copy& copy) { return contents_[&copy - copies_.data()]; }
 
   uint64_t look_;
   uintptr_t stack_;
-  long stack_bytes_;  // That have been copied. Negative until the look needs them.
   std::array<Copy, kCopies> copies_;
   alignas(kPageBytes) Contents arrival_;
-  std::array<std::byte, 2 * kPageBytes> top_of_stack_;
   std::array<Contents, kCopies> contents_;
 };
 

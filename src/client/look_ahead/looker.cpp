@@ -14,9 +14,7 @@ constexpr uint64_t kLongestWaitTicks = 150 * kTicksPerMicrosecond;
 constexpr uint64_t kLongestTicks = 1000 * kTicksPerMicrosecond;
 constexpr int kJumpsBetweenChecks = 32;
 constexpr uint32_t kLooksBetweenClearings = 1 << 17;
-// Translating pays only later. So it counts against no place, as long as there is no more of it than this.
-constexpr uint64_t kFreePieces = 10'000;
-constexpr uint64_t kLooksForFreePiece = 32;
+constexpr int64_t kMostForTranslating = 100'000 * kTicksPerMicrosecond;
 
 uintptr_t thread_base() { return reinterpret_cast<uintptr_t>(__builtin_thread_pointer()); }
 
@@ -47,7 +45,7 @@ bool Looker::Account::allows(uint64_t ticks_for_miss) {
 // No one look counts for much, since its thread may have been preempted.
 void Looker::Account::add(int64_t ticks, uint64_t ticks_for_miss) {
   const auto miss = static_cast<int64_t>(ticks_for_miss);
-  saved_ = static_cast<int32_t>(std::min(saved_ + std::max(ticks, -3 * miss), 50 * miss));
+  saved_ = static_cast<int32_t>(std::min(saved_ + std::max(ticks, -6 * miss), 50 * miss));
 }
 
 // A pass goes on without the pages that it finds, so it cannot see what they lead to. The next one can.
@@ -55,6 +53,7 @@ void Looker::look(const Attachment& attachment, const ucontext_t& interrupted) {
   const greg_t* const registers = interrupted.uc_mcontext.gregs;
   channel::Looks& counts = attachment.host.evictor.channel().looks;
   Place& place = places_[static_cast<uint64_t>(registers[REG_RIP]) % places_.size()];
+  for_translating_ = std::min<int64_t>(for_translating_ + (ticks_for_miss() / 100), kMostForTranslating);
   if (!place.looks.allows(ticks_for_miss())) {
     ++counts.skipped;
     return;
@@ -62,49 +61,52 @@ void Looker::look(const Attachment& attachment, const ucontext_t& interrupted) {
   if (++looks_ % kLooksBetweenClearings == 0 || code_.is_full()) code_.clear();
   const uint64_t pieces_before = code_.pieces_made();
   pages_.begin_look(attachment, registers[REG_RSP]);
-  const bool has_come = run_until_own_page_comes(interrupted);
-  const uint64_t came_at = __rdtsc();
-  deadline_ = came_at + kLongestTicks;
-  const Pass first = has_come ? run_pass(interrupted, {}) : Pass{};
+  const std::optional<uint64_t> came_at = run_until_own_page_comes(interrupted);
+  deadline_ = __rdtsc() + kLongestTicks;
+  const Pass first = came_at ? run_pass(interrupted, {}) : Pass{};
   const size_t first_hints = pages_.hinted();
-  const bool goes_further = first.last_find != 0 && place.further_passes.allows(ticks_for_miss());
-  for (Pass last = first; goes_further && last.last_find != 0 && !pages_.has_hinted_enough();)
-    last = run_pass(interrupted, last);
+  const bool goes_further = may_follow(first) && place.further_passes.allows(ticks_for_miss());
+  Pass last = goes_further ? run_pass(interrupted, first) : Pass{};
+  const uint64_t first_pages_came_at = std::max(end_of_waiting(first), pages_.waited_until());
+  while (may_follow(last)) last = run_pass(interrupted, last);
   pages_.let_go();
   await_pages();
 
-  const uint64_t pieces = code_.pieces_made();
-  if (pieces == pieces_before || pieces > kFreePieces + (looks_ / kLooksForFreePiece)) {
-    place.looks.add(gain(0, came_at), ticks_for_miss());
-    if (goes_further) {
-      const uint64_t would_end = std::max(first.ended, first.last_find + (ticks_for_miss() * 3 / 4));
-      place.further_passes.add(gain(first_hints, would_end), ticks_for_miss());
-    }
+  const int64_t saved = came_at ? gain(0, *came_at) : 0;
+  if (code_.pieces_made() != pieces_before && for_translating_ > 0) {
+    for_translating_ += std::min<int64_t>(saved, 0);
+  } else {
+    for_translating_ += std::max<int64_t>(saved / 8, 0);
+    place.looks.add(saved, ticks_for_miss());
+    if (goes_further) place.further_passes.add(gain(first_hints, first_pages_came_at), ticks_for_miss());
   }
   const ProgramsPages::Arrivals arrivals = pages_.arrivals();
   ++counts.made;
   counts.pages_found += arrivals.fetched;
   counts.pages_guessed += arrivals.guessed;
+  counts.microseconds_saved += saved / static_cast<int64_t>(kTicksPerMicrosecond);
 }
 
-bool Looker::run_until_own_page_comes(const ucontext_t& interrupted) {
+std::optional<uint64_t> Looker::run_until_own_page_comes(const ucontext_t& interrupted) {
   const uint64_t began = __rdtsc();
   machine_.start_at(interrupted, thread_base());
-  uint64_t waited = 0;
-  while (waited < kLongestWaitTicks && !nudged_page_has_come()) {
+  uint64_t absent_for = 0;
+  while (!nudged_page_has_come()) {
+    absent_for = __rdtsc() - began;
+    if (absent_for > kLongestWaitTicks) return std::nullopt;
     if (!run_a_little()) _mm_pause();
-    waited = __rdtsc() - began;
   }
+  // The last step may have waited long, as for the lock on the address space.
+  const uint64_t waited = std::min<uint64_t>(std::max(usual_wait_ * 3 / 2, absent_for), __rdtsc() - began);
   usual_wait_ = ((15 * usual_wait_) + std::min(waited, 2 * usual_wait_)) / 16;
-  return waited < kLongestWaitTicks;
+  return began + waited;
 }
 
-// It goes on while it finds pages sooner than the thread would by missing, or has some to wait for anyway.
+// It goes on while that has paid before, or it has pages to wait for anyway.
 Looker::Pass Looker::run_pass(const ucontext_t& interrupted, const Pass& last) {
   Pass pass{.began = __rdtsc()};
-  const uint64_t last_length = last.ended - last.began;
-  const uint64_t revisited_by = pass.began + last_length + ticks_for_miss();
-  const uint64_t patience = last.is_whole ? ticks_for_miss() * 10 / 100 : ticks_for_miss() * 66 / 100;
+  const uint64_t revisited_by = pass.began + (last.ended - last.began) + ticks_for_miss();
+  const uint64_t patience = last.is_whole ? ticks_for_miss() / 10 : ticks_for_miss();
   const size_t hints_before = pages_.hinted();
   if (machine_.memory.is_full()) pages_.let_go();
   pages_.begin_pass(revisited_by);
@@ -117,13 +119,28 @@ Looker::Pass Looker::run_pass(const ucontext_t& interrupted, const Pass& last) {
     pass.is_whole = machine_.is_at_usual_end;
     const uint64_t now = pass.ended = __rdtsc();
     if (pages_.hinted() != hinted) pass.last_find = progressed_at = now;
-    if (pages_.left_to_revisit() != left || (left != 0 && now < revisited_by)) progressed_at = now;
-    if (code_.pieces_made() != pieces && now - pass.began < kLongestWaitTicks && pieces < kFreePieces)
+    if (has_ended || now > deadline_) break;
+    if ((left != 0 && now < revisited_by) ||
+        (code_.pieces_made() != pieces && for_translating_ > 0 && now - pass.began < kLongestWaitTicks)) {
       progressed_at = now;
-    if (now > deadline_) pass.last_find = 0;
-    if (has_ended || now > deadline_) return pass;
-    if (now - progressed_at > patience && pages_.arrivals(hints_before).awaited == 0) return pass;
+      continue;
+    }
+    const uint64_t spot = (((machine_.next * kPageBytes) + (machine_.slots[kRsp].bits % kPageBytes)) * 2) +
+                          (last.began != 0 ? 1 : 0);
+    const bool pays = prospects_.come_by(spot, now, pages_.hinted()) && now - progressed_at < patience;
+    if (!pays && pages_.arrivals(hints_before).awaited == 0) break;
   }
+  prospects_.learn(end_of_waiting(pass), pages_.hinted(), ticks_for_miss());
+  return pass;
+}
+
+bool Looker::may_follow(const Pass& pass) const {
+  return pass.last_find != 0 && pass.ended < deadline_ && !pages_.has_hinted_enough();
+}
+
+// A hinted page takes a miss's time, but for the fault.
+uint64_t Looker::end_of_waiting(const Pass& pass) const {
+  return std::max(pass.ended, pass.last_find + (ticks_for_miss() * 3 / 4));
 }
 
 bool Looker::run_a_little() {

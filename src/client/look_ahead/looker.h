@@ -1,8 +1,11 @@
 // One look after another, with all that they need: how far each goes, and where looking pays.
 #pragma once
 
+#include <optional>
+
 #include "client/look_ahead/code.h"
 #include "client/look_ahead/programs_pages.h"
+#include "client/look_ahead/prospects.h"
 
 namespace farfence::client::look {
 
@@ -43,10 +46,12 @@ class Looker {
     bool is_whole;       // It went as far as any can.
   };
 
-  // Returns whether that page has come.
-  bool run_until_own_page_comes(const ucontext_t& interrupted);
+  // Returns about when it came, unless it is slow to.
+  std::optional<uint64_t> run_until_own_page_comes(const ucontext_t& interrupted);
   Pass run_pass(const ucontext_t& interrupted, const Pass& last);
   bool run_a_little();
+  [[nodiscard]] bool may_follow(const Pass& pass) const;
+  [[nodiscard]] uint64_t end_of_waiting(const Pass& pass) const;
   void await_pages() const;
   [[nodiscard]] int64_t gain(size_t first_hint, uint64_t since) const;
   [[nodiscard]] uint64_t ticks_for_miss() const;
@@ -55,8 +60,12 @@ class Looker {
   Machine machine_;
   uint64_t looks_ = 0;
   uint64_t deadline_ = 0;
+  // Translating pays only later, so looks that do it lose these ticks, and not their places'. They grow by a
+  // hundredth of each miss, and by a part of what other looks save.
+  int64_t for_translating_ = 40'000 * kTicksPerMicrosecond;
   uint64_t usual_wait_ = 20 * kTicksPerMicrosecond;  // From the start of a look until its own page comes.
   std::array<Place, 1021> places_;
+  Prospects prospects_;
   LocalCopies copies_;
   Code code_;  // Last, since it takes its own memory.
 };

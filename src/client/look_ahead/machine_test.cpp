@@ -2,7 +2,9 @@
 #include <gtest/gtest.h>
 #include <link.h>
 
+#include <algorithm>
 #include <array>
+#include <bit>
 #include <utility>
 
 #include "client/look_ahead/test_machine.h"
@@ -119,6 +121,31 @@ TEST_F(CompiledCode, DoesLibcsStringFunctionsWhole) {
   const Value result = call(measure_copy, nodes_.data(), text);
   EXPECT_EQ(result.unknown, 0U);
   EXPECT_EQ(result.bits, static_cast<uint64_t>(expected));
+}
+
+// Its sums need the flags of one instruction in another.
+[[gnu::noipa]] uint64_t sort_and_sum(const Node* seed) {
+  auto* const numbers = static_cast<uint32_t*>(calloc(50, sizeof(uint32_t)));
+  auto* const more = static_cast<uint32_t*>(realloc(numbers, 100 * sizeof(uint32_t)));
+  uint64_t dice = seed->count;
+  for (uint32_t& number : std::span(more, 100).subspan(20))
+    number = (dice = (dice * 6364136223846793005) + 1) >> 33;
+  std::sort(more, more + 100);
+  unsigned __int128 sum = 0;
+  for (const uint32_t number : std::span(more, 100))
+    sum = (sum * 31) + std::rotl(dice ^ number, 7) + (number % 10 < 3);
+  free(more);
+  return static_cast<uint64_t>(sum >> 64) ^ static_cast<uint64_t>(sum);
+}
+
+TEST_F(CompiledCode, ImaginesWhatItAllocates) {
+  for (nodes_[0].count = 1; nodes_[0].count < 5; ++nodes_[0].count) {
+    const uint64_t expected = sort_and_sum(nodes_.data());
+    const Value result = call(sort_and_sum, nodes_.data());
+    EXPECT_EQ(result.unknown, 0U);
+    EXPECT_EQ(result.bits, expected);
+    EXPECT_FALSE(subject_->machine.has_guessed);
+  }
 }
 
 }  // namespace

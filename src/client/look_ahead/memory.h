@@ -18,6 +18,8 @@ class Pages {
   // until Memory forgets them.
   virtual const std::byte* find(uintptr_t page) = 0;
   virtual void note_write(uintptr_t page) = 0;
+  // Contents may be somewhat old, which will not do for code that is about to be translated.
+  virtual void note_code(uintptr_t page) = 0;
 
  protected:
   ~Pages() = default;
@@ -70,6 +72,7 @@ class Memory {
     std::memcpy(reinterpret_cast<void*>(address + shortcut.to_unknown), &value.unknown, sizeof(T));
   }
 
+  void note_code(uintptr_t address) { pages_.note_code(page_start(address)); }
   void touch(uintptr_t address) { fetch(see(address)); }
 
  private:

@@ -133,9 +133,15 @@ class Trial {
     if (!ZYAN_SUCCESS(
             ZydisDecoderDecodeFull(&decoder_, bytes.data(), bytes.size(), &decoded_, operands_.data())))
       return false;
-    // It ends the page of code, so the interpreter sees no other.
-    code_ = pages_ + bytes_of(3) - decoded_.length;
-    std::memcpy(code_, bytes.data(), decoded_.length);
+    // Native code differs where nothing reads the flags.
+    constexpr std::array<uint8_t, 2> kTest{0x85, 0xc0};
+    bytes.resize(decoded_.length);
+    if (decoded_.meta.branch_type == ZYDIS_BRANCH_TYPE_NONE && one_in(2))
+      bytes.insert(bytes.end(), kTest.begin(), kTest.end());
+    bytes_after_ = bytes.size() - decoded_.length;
+    // It ends the page of code, so the machine sees no other.
+    code_ = pages_ + bytes_of(3) - bytes.size();
+    std::memcpy(code_, bytes.data(), bytes.size());
     // None may wait, or call on the kernel or a hypervisor. Processors disagree about a pause with REX.B.
     constexpr std::array kLeftOut{ZYDIS_CATEGORY_SYSTEM, ZYDIS_CATEGORY_SYSCALL,   ZYDIS_CATEGORY_INTERRUPT,
                                   ZYDIS_CATEGORY_VTX,    ZYDIS_CATEGORY_PKU,       ZYDIS_CATEGORY_WAITPKG,
@@ -203,7 +209,7 @@ class Trial {
     const uint64_t pieces = subject_.code->pieces_made();
     subject_.code->run(machine, 1);
     EXPECT_TRUE(subject_.code->pieces_made() > pieces && !subject_.code->is_full()) << describe();
-    next_address_ = machine.has_guessed ? Value::none() : Value{machine.next};
+    next_address_ = machine.has_guessed ? Value::none() : Value{machine.next - bytes_after_};
     return true;
   }
 
@@ -258,6 +264,7 @@ class Trial {
     expect(next_address_, after.registers[REG_RIP], "next address");
     if (!is_hiding_) ++counts[decoded_.mnemonic].first, counts[decoded_.mnemonic].second += any_unknown == 0;
 
+    if (bytes_after_ != 0) return;
     const auto real = static_cast<uint64_t>(after.registers[REG_EFL]);
     constexpr uint16_t kModelled = kOverflow | kCarry | kParity | kZero | kSign;
     expect({machine.slots.flags.bits, machine.slots.flags.unknown | ~uint64_t{kModelled}},
@@ -292,6 +299,7 @@ class Trial {
   std::array<ZydisDecodedOperand, ZYDIS_MAX_OPERAND_COUNT> operands_{};
   State before_;
   bool has_memory_operand_ = false;
+  size_t bytes_after_ = 0;  // Of an instruction that only replaces the flags.
   bool is_hiding_ = false;
   Value next_address_;
   std::array<Op, kPieceOps> ops_{};

@@ -80,7 +80,7 @@ void ProgramsPages::revisit(Page page) {
   const auto hint = std::ranges::find(earlier, page, &Hint::page);
   if (hint == earlier.end() || !std::exchange(hint->is_to_revisit, false)) return;
   --left_to_revisit_;
-  while (!channel_->resident.test(page) && __rdtsc() < deadline_) _mm_pause();
+  while (!channel_->resident.test(page) && (waited_until_ = __rdtsc()) < deadline_) _mm_pause();
 }
 
 // Pages that were filled ahead of a heap are marked as writable, but may still be closed.

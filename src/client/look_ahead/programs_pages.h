@@ -22,11 +22,14 @@ class ProgramsPages final : public Pages {
 
   const std::byte* find(uintptr_t address) override;
   void note_write(uintptr_t address) override;
+  void note_code(uintptr_t address) override { copies_.renew_if_kept(address); }
 
   [[nodiscard]] size_t hinted() const { return hint_count_; }
   [[nodiscard]] bool has_hinted_enough() const { return hint_count_ == kMostHints; }
   // The pages that the last pass went on without, and that this one has yet to reach.
   [[nodiscard]] size_t left_to_revisit() const { return left_to_revisit_; }
+  // When it last waited for such a page.
+  [[nodiscard]] uint64_t waited_until() const { return waited_until_; }
 
   // Of the pages that it has hinted, from the one with this number on.
   struct Arrivals {
@@ -61,6 +64,7 @@ class ProgramsPages final : public Pages {
   channel::Channel* channel_ = nullptr;
   uint64_t own_page_ = 0;  // The one that the thread has faulted on, which needs no hint.
   uint64_t deadline_ = 0;
+  uint64_t waited_until_ = 0;
   size_t left_to_revisit_ = 0;
   size_t hints_before_pass_ = 0;
   size_t hint_count_ = 0;

@@ -34,6 +34,7 @@ struct TestMachine final : Pages {
     return nullptr;
   }
   void note_write(uintptr_t /*page*/) override {}
+  void note_code(uintptr_t /*page*/) override {}
 
   std::vector<std::span<const std::byte>> readable;
   std::set<uintptr_t> absent;

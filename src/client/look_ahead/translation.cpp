@@ -138,6 +138,7 @@ bool has_right_decoder() { return ZydisGetVersion() >> 32 == ZYDIS_VERSION >> 32
 
 size_t translate(uintptr_t address, Memory& memory, std::span<Op, kPieceOps> ops) {
   constexpr int kMostInstructions = 16;  // A look cannot end meanwhile.
+  memory.note_code(address);
   size_t count = 0;
   for (int done = 0; done < kMostInstructions && count + Writer::kMostOps < ops.size(); ++done) {
     Instruction instruction;

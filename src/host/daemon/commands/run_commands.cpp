@@ -78,8 +78,8 @@ void for_each_looks(const HostParts& host, const Run& run, auto visit) {
 
 Json describe_looks(const HostParts& host, const Run& run) {
   if (host.runs.spec_of(run).look_ahead == channel::LookAhead::absent) return {};
-  const auto sum = [&](std::atomic<uint64_t> channel::Looks::* count) {
-    uint64_t total = 0;
+  const auto sum = [&]<typename T>(std::atomic<T> channel::Looks::* count) {
+    T total = 0;
     for_each_looks(host, run, [&](const channel::Looks& looks) { total += looks.*count; });
     return total;
   };
@@ -87,7 +87,8 @@ Json describe_looks(const HostParts& host, const Run& run) {
           {"made", sum(&channel::Looks::made)},
           {"skipped", sum(&channel::Looks::skipped)},
           {"pages_found", sum(&channel::Looks::pages_found)},
-          {"pages_guessed", sum(&channel::Looks::pages_guessed)}};
+          {"pages_guessed", sum(&channel::Looks::pages_guessed)},
+          {"seconds_saved", static_cast<double>(sum(&channel::Looks::microseconds_saved)) / 1e6}};
 }
 
 Json explain(const HostParts& host, const Run& run) {
