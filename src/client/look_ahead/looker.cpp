@@ -102,7 +102,7 @@ std::optional<uint64_t> Looker::run_until_own_page_comes(const ucontext_t& inter
   return began + waited;
 }
 
-// It goes on while that has paid before, or it has pages to wait for anyway.
+// It goes on while it finds pages sooner than the thread would by missing, or has some to wait for anyway.
 Looker::Pass Looker::run_pass(const ucontext_t& interrupted, const Pass& last) {
   Pass pass{.began = __rdtsc()};
   const uint64_t revisited_by = pass.began + (last.ended - last.began) + ticks_for_miss();
@@ -125,12 +125,8 @@ Looker::Pass Looker::run_pass(const ucontext_t& interrupted, const Pass& last) {
       progressed_at = now;
       continue;
     }
-    const uint64_t spot = (((machine_.next * kPageBytes) + (machine_.slots[kRsp].bits % kPageBytes)) * 2) +
-                          (last.began != 0 ? 1 : 0);
-    const bool pays = prospects_.come_by(spot, now, pages_.hinted()) && now - progressed_at < patience;
-    if (!pays && pages_.arrivals(hints_before).awaited == 0) break;
+    if (now - progressed_at > patience && pages_.arrivals(hints_before).awaited == 0) break;
   }
-  prospects_.learn(end_of_waiting(pass), pages_.hinted(), ticks_for_miss());
   return pass;
 }
 

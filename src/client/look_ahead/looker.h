@@ -5,7 +5,6 @@
 
 #include "client/look_ahead/code.h"
 #include "client/look_ahead/programs_pages.h"
-#include "client/look_ahead/prospects.h"
 
 namespace farfence::client::look {
 
@@ -65,7 +64,6 @@ class Looker {
   int64_t for_translating_ = 40'000 * kTicksPerMicrosecond;
   uint64_t usual_wait_ = 20 * kTicksPerMicrosecond;  // From the start of a look until its own page comes.
   std::array<Place, 1021> places_;
-  Prospects prospects_;
   LocalCopies copies_;
   Code code_;  // Last, since it takes its own memory.
 };
