@@ -26,6 +26,7 @@
 #include "client/preload/diverted_calls.h"
 #include "client/preload/environment.h"
 #include "client/preload/executable.h"
+#include "client/preload/tried_filters.h"
 #include "client/traps/call_filter.h"
 #include "client/traps/rings.h"
 
@@ -89,7 +90,24 @@ MaybeFailure try_calls_of_attaching() {
                            {"pidfd_open", sys(SYS_pidfd_open, 0, 0), -EINVAL},
                            {"ioctl", sys(SYS_ioctl, -1, UFFDIO_REGISTER, nullptr), -EBADF}}))
     return failure;
-  return own_status_number("\nSeccomp_filters:") == count_own_filters() ? std::nullopt : try_calls_of_aio();
+  return count_foreign_filters() == 0 ? std::nullopt : try_calls_of_aio();
+}
+
+// No trial changes anything.
+MaybeFailure try_calls_of_looks() {
+  const long code = sys_mmap(0, kPageBytes, kReadWrite | PROT_EXEC, kAnonymous);
+  if (code >= 0) sys(SYS_munmap, code, kPageBytes);
+  const auto self = static_cast<uint64_t>(sys(SYS_gettid));
+  for (const auto& [what, result] : {std::pair("memory that is both writable and executable", code),
+                                     {"move_pages", raw_system_call(SYS_move_pages, {})},
+                                     {"process_vm_readv", raw_system_call(SYS_process_vm_readv, {self})}}) {
+    if (result < 0)
+      return Failure{FARFENCE_ERROR_SYSTEM,
+                     Message({"--look-ahead needs ", what, ", which is forbidden here"})};
+  }
+  if (const uint64_t filters = count_foreign_filters().value_or(0); filters != 0)
+    setenv(kTriedFiltersVariable, std::to_string(filters).c_str(), 1);
+  return std::nullopt;
 }
 
 // Only the loaders of glibc 2.34 and later define that version.
@@ -200,6 +218,9 @@ LaunchFailure launch_as(Place place, Invitation& invitation, const std::vector<s
 
   channel::RunSpec& spec = invitation.hello.spec;
   const MemoryBound bound = tightest(memory_bounds());
+  if (const MaybeFailure failure =
+          spec.look_ahead != channel::LookAhead::absent ? try_calls_of_looks() : std::nullopt)
+    return {failure->reason.c_str()};
   if (starts_small(spec)) spec.small_heaps = count_small_heaps(bound);
   if (spec.runtimes == channel::Runtimes::suited && bound.kind != MemoryBound::Kind::machine)
     spec.runtimes = channel::Runtimes::suited_in_cgroup;

@@ -10,7 +10,8 @@ add_library(farfence_looks OBJECT local_copies.cpp looker.cpp programs_pages.cpp
 farfence_loaded_code(farfence_looks)
 farfence_preload_library(farfence-look-ahead $<TARGET_OBJECTS:farfence_interpreter> $<TARGET_OBJECTS:farfence_looks>)
 target_link_libraries(farfence-look-ahead PRIVATE Zydis)
-set_target_properties(farfence-look-ahead PROPERTIES OUTPUT_NAME farfence-preload
+# A container is given Zydis beside it.
+set_target_properties(farfence-look-ahead PROPERTIES OUTPUT_NAME farfence-preload BUILD_WITH_INSTALL_RPATH ON INSTALL_RPATH "$ORIGIN"
   LIBRARY_OUTPUT_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/look-ahead)
 
 set(tests processor_test.cpp)

@@ -2,9 +2,8 @@
 #include "client/look_ahead/looker.h"
 #include "client/look_ahead/translation.h"
 #include "client/os/fatal_calls.h"
-#include "client/os/kernel_files.h"
 #include "client/preload/nudges.h"
-#include "client/traps/call_filter.h"
+#include "client/preload/tried_filters.h"
 
 namespace farfence::client::look {
 namespace {
@@ -50,11 +49,18 @@ void look_ahead(const ucontext_t& interrupted) {
   ++place->turns;
 }
 
-const char* obstacle() {
+uint64_t count_tried_filters(char** environment) {
+  for (; *environment != nullptr; ++environment) {
+    const char* rest = after(kTriedFiltersVariable, *environment);
+    if (rest != nullptr && *rest++ == '=') return number_from([&] { return *rest++; }).value_or(0);
+  }
+  return 0;
+}
+
+const char* obstacle(char** environment) {
   if (!has_right_decoder()) return "it brings another version of Zydis";
-  // The library sees what a filter forbids only as the program installs it.
-  if (own_status_number("\nSeccomp_filters:") != count_own_filters())
-    return "it has inherited a seccomp filter";
+  if (count_foreign_filters() != count_tried_filters(environment))
+    return "it has inherited a seccomp filter from within its run";
   const long table = map_local(sizeof(LookTable), {MADV_WIPEONFORK});
   if (table < 0) return "it has no memory for that";
   farfence_process_8.looks = reinterpret_cast<LookTable*>(table);
@@ -62,8 +68,8 @@ const char* obstacle() {
 }
 
 // After the preload's own, since this is linked later.
-[[gnu::constructor]] void start_looking(int /*count*/, char** arguments) {
-  if (const char* const reason = obstacle()) {
+[[gnu::constructor]] void start_looking(int /*count*/, char** arguments, char** environment) {
+  if (const char* const reason = obstacle(environment)) {
     complain({arguments[0] != nullptr ? arguments[0] : "", " does not look ahead, since ", reason});
   } else {
     work_while_waiting = look_ahead;

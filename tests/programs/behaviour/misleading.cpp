@@ -20,6 +20,7 @@
 #include <functional>
 #include <map>
 #include <thread>
+#include <vector>
 
 #include "support/inline_call.h"
 #include "support/memory.h"
@@ -52,14 +53,17 @@ bool has_input_ended() {
   return poll(&input, 1, 0) > 0;
 }
 
-void forbid_the_kernels_copies() {
-  std::array<sock_filter, 4> rules{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-                                    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_readv, 0, 1),
-                                    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
-                                    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
-  const sock_fprog filter{rules.size(), rules.data()};
+void install_filter(std::vector<sock_filter> rules) {
+  const sock_fprog filter{static_cast<uint16_t>(rules.size()), rules.data()};
   must(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
   must(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter));
+}
+
+void forbid_the_kernels_copies() {
+  install_filter({BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                  BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_readv, 0, 1),
+                  BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
+                  BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)});
   puts("filtered");
   fflush(stdout);
 }
@@ -97,6 +101,17 @@ struct Trap {
   Bytes bait;
   std::function<void(Bytes)> meddle;  // Again and again, beside the looks.
 };
+
+// A second thread that looks at the same time would need more.
+Trap no_more_executable_memory() {
+  install_filter({BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                  BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_mmap, 0, 3),
+                  BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args[2])),
+                  BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, PROT_EXEC, 0, 1),
+                  BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
+                  BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)});
+  return {far_bait()};
+}
 
 // Nobody answers its faults.
 Trap another_userfaultfds_range() {
@@ -182,6 +197,7 @@ void fork_and_unmap(Bytes bait) {
 
 const std::map<std::string, std::function<Trap()>> kTraps{
     {"another_userfaultfd", another_userfaultfds_range},
+    {"no_executable_memory", no_more_executable_memory},
     {"untouched_file", untouched_file},
     {"truncated_file", file_being_truncated},
     {"end_of_heap", [] { return Trap{far_bait(), grow_a_threads_heap}; }},

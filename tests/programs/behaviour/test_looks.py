@@ -1,5 +1,6 @@
 """`farfence run --look-ahead` finds pages, and harms no program."""
 
+import errno
 import json
 import os
 import signal
@@ -8,11 +9,12 @@ from pathlib import Path
 import pytest
 
 from local_cluster import BUILD, execute, wait_until
-from machines import LINUX_6_12
+from machines import LINUX_6_12, faking
 from polling_cluster import PollingCluster
 from test_cases import MARKS, QUOTA, assert_passed, list_cases, run_cases
 
 MISLEADING = BUILD / "tests/programs/misleading"
+MOVE_PAGES = 279
 # With LOOKS_CASES="*" it runs them all.
 CASES = os.environ.get("LOOKS_CASES", "Nudged.*:Race.*:OwnSigsysHandler.*:Sandbox.*:Threads.*/moving")
 # These may stop the program.
@@ -69,9 +71,22 @@ def test_looks_end_before_a_filter_forbids_their_calls(cluster):
     finish(program)
 
 
-def test_an_inherited_filter_rules_them_out(cluster):
-    result = execute([*LINUX_6_12, *cluster.prefix(look_ahead=True), "true"])
-    assert "does not look ahead, since it has inherited a seccomp filter" in result.stderr
+def test_they_map_no_code_once_a_filter_may_kill_for_that(cluster):
+    program = start(cluster, "no_executable_memory", "unexecutable", look_ahead=True)
+    await_misses(cluster, "unexecutable")
+    finish(program)
+
+
+def test_a_filter_from_before_the_run_is_tried(cluster):
+    assert execute([*LINUX_6_12, *cluster.prefix(look_ahead=True), "true"]).stderr == ""
+    refused = execute([*faking(MOVE_PAGES, error=errno.EPERM), *cluster.prefix(look_ahead=True), "true"], check=False)
+    assert refused.returncode == 125 and "--look-ahead needs move_pages, which is forbidden here" in refused.stderr
+
+
+@pytest.mark.parametrize("before", [[], LINUX_6_12], ids=["alone", "after others"])
+def test_a_filter_inherited_within_the_run_rules_them_out(cluster, before):
+    result = execute([*before, *cluster.prefix(look_ahead=True), *LINUX_6_12, "true"])
+    assert "true does not look ahead, since it has inherited a seccomp filter" in result.stderr
 
 
 def test_set_turns_them_off_and_on_and_a_new_daemon_remembers(cluster):
