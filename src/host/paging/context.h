@@ -83,8 +83,7 @@ struct Context : PlainContext {
 
   ForkStage fork = ForkStage::none;
   Instant copy_waits_since = kNever;
-  uint64_t copied_unseen = 0;  // By a child: inherited pages that had lost their protection beforehand.
-  bool poisoned = false;       // Some absent page may bear a poison mark.
+  bool poisoned = false;  // Some absent page may bear a poison mark.
 };
 
 }  // namespace farfence::host

@@ -104,6 +104,11 @@ void InheritedPages::on_write(Page page) {
   if (counting_) own_.insert(page);
 }
 
+void InheritedPages::on_lift(Page page) {
+  if (untouched_.contains(page)) lifted_.insert(page);
+  on_write(page);
+}
+
 bool InheritedPages::may_copy(Page page, FrameAccount& frames, Instant now) {
   const auto has_room = [&] { return own_.size() < most_own_pages(frames); };
   if (!counting_ || own_.contains(page)) return true;

@@ -48,6 +48,13 @@ class InheritedPages {
   }
   // A dirty page has lost its protection.
   void on_write(Page page);
+  // The same, though it may never be written. If it was untouched, it counts as lifted.
+  void on_lift(Page page);
+  [[nodiscard]] bool has_lifted() const { return !lifted_.is_unused(); }
+  // Those of one extent, which rise.
+  std::vector<Page> take_some_lifted() { return lifted_.take_an_extent(); }
+  // It is guarded again, and has never been written.
+  void note_untouched(Page page) { untouched_.insert(page); }
 
   // For a write to a protected page.
   [[nodiscard]] bool may_copy(Page page, FrameAccount& frames, Instant now);
@@ -64,6 +71,7 @@ class InheritedPages {
 
   channel::PageBits* guarded_;  // Null unless it is a child, or such a parent.
   SparsePages untouched_;
+  SparsePages lifted_;
   bool counting_ = false;
   absl::btree_set<Page> own_;  // Mapped, and loaded or written since the count began.
   uint64_t first_outbox_ = 0;  // Pages in the outbox when the count began.

@@ -3,35 +3,81 @@
 namespace farfence::host {
 namespace {
 
-constexpr uint32_t kMostLifted = 128;
-
-void lift_guards(Context& context, PageRange pages) {
+void lift_guards_around(Context& context, Page written) {
+  constexpr uint32_t kBlock = 128;
   InheritedPages& inherited = context.table.inherited;
   std::vector<ResidentRun> runs;
-  for (Page page = pages.first; page < pages.end(); ++page) {
+  const PageRange block{written - written % kBlock, kBlock};
+  for (Page page = block.first; page < block.end(); ++page) {
     const PageState state = context.table.state(page);
     if (inherited.is_guarded(page) && is_mapped_dirty(state) && state != PageState::shared_dirty)
       append_resident(runs, page, /*dirty=*/true);
   }
   for (const ResidentRun& run : runs) {
     if (!context.space.unprotect(run.pages)) continue;
-    for (Page page = run.pages.first; page < run.pages.end(); ++page) inherited.on_write(page);
+    for (Page page = run.pages.first; page < run.pages.end(); ++page) inherited.on_lift(page);
   }
 }
 
-// A child that writes in order gets half as many pages as it has written. Its cgroup's account goes on
-// keeping room for their copies until it has come past them.
-void lift_guards_after(Context& context, Page written) {
-  const auto is_own = [&](Page page) {
-    return context.table.state(page) == PageState::dirty && !context.table.inherited.is_guarded(page);
-  };
-  uint32_t behind = 0;
-  while (behind < std::min(3 * kMostLifted, written) && is_own(written - behind - 1)) ++behind;
-  context.copied_unseen += behind / 3;
-  lift_guards(context, {written + 1, std::min({behind / 2, kMostLifted, kArenaPages - 1 - written})});
+// The cgroup's account goes on keeping room for a child's copies that it has not seen, beside the memory
+// that they take. So there must be enough for both.
+bool may_copy_unseen(Context& context) {
+  const channel::Channel& channel = context.channel;
+  context.table.inherited.review(context.table, context.frames);
+  if (context.table.inherited.is_counting() || channel.mailbox.fork_edges % 2 != 0) return false;
+  return channel.guarded_as_parent || (channel.ends.both_have(channel::kZeroPages) &&
+                                       context.frames.has_memory_to_spare(context.table.held()));
+}
+
+std::vector<Page> still_shared(const Context& context, std::span<const Page> pages) {
+  const std::vector<PhysicalPage> memory = context.surroundings.memory_of(pages);
+  std::vector<Page> shared;
+  for (size_t index = 0; index < pages.size(); ++index) {
+    if (memory[index].is_shared && is_mapped_dirty(context.table.state(pages[index])))
+      shared.push_back(pages[index]);
+  }
+  return shared;
+}
+
+// A page may be written just before it is protected, and is then no longer shared. Until that is known, the
+// channel says what it does while zeros are shown, for the same reasons: see zero_pages.cpp.
+void guard_if_shared(Context& context, std::span<const Page> lifted, Budget& budget) {
+  const std::vector<Page> pages = still_shared(context, lifted);
+  if (pages.empty()) return;
+  channel::Channel& channel = context.channel;
+  InheritedPages& inherited = context.table.inherited;
+  std::vector<ResidentRun> runs;
+  for (const Page page : pages) append_resident(runs, page, /*dirty=*/true);
+  const bool had_guards = channel.guarded_as_parent.exchange(true);
+  channel.getting_zeros = PageRange{pages.front(), pages.back() + 1 - pages.front()};
+  InheritedPages::mark_guarded(channel.guarded, runs);
+  bool is_sure = true;
+  for (const ResidentRun& run : runs) is_sure &= context.space.protect(run.pages);
+  const std::vector<Page> unwritten = is_sure ? still_shared(context, pages) : std::vector<Page>();
+  bool all_lifted = true;
+  for (const Page page : pages) {
+    if (std::ranges::binary_search(unwritten, page)) {
+      inherited.note_untouched(page);
+    } else if (context.space.unprotect({page, 1})) {
+      inherited.on_write(page);
+    } else {
+      all_lifted = false;
+    }
+  }
+  if (all_lifted) channel.guarded_as_parent = had_guards;
+  channel.getting_zeros = PageRange{};
+  std::ignore = budget.spend(static_cast<int>(runs.size()));
 }
 
 }  // namespace
+
+bool guard_unwritten_pages(Context& context, Budget& budget) {
+  constexpr int kForEachExtent = 32;
+  InheritedPages& inherited = context.table.inherited;
+  while (inherited.has_lifted() && budget.spend(kForEachExtent))
+    guard_if_shared(context, inherited.take_some_lifted(), budget);
+  return !inherited.has_lifted();
+}
 
 void ration_copies(Context& context) {
   PageTable& table = context.table;
@@ -61,14 +107,8 @@ bool parent_may_copy(Context& context, Page page, Instant now) {
   constexpr Duration kLongestWait = 500ms;
   if (context.fork != ForkStage::none) return true;
   if (!context.rations_copies) {
-    context.table.inherited.review(context.table, context.frames);
-    if (context.table.inherited.is_counting()) return true;
-    // Otherwise a parent that had only started a helper would fault once for each of its dirty pages.
-    if (context.channel.guarded_as_parent) {
-      lift_guards(context, {page - (page % kMostLifted), kMostLifted});
-    } else if (context.table.inherited.is_guarded(page)) {
-      lift_guards_after(context, page);
-    }
+    const bool is_guarded = context.channel.guarded_as_parent || context.table.inherited.is_guarded(page);
+    if (is_guarded && may_copy_unseen(context)) lift_guards_around(context, page);
     return true;
   }
   const Copying answer = context.frames.ask_to_copy();

@@ -10,8 +10,12 @@ namespace farfence::host {
 // At the end of a fork, while the gate is closed.
 void ration_copies(Context& context);
 
-// For a write to a protected page, under the lock. Where copies need no turns, in a parent or a child, it
-// spares the page's neighbours their faults.
+// For a write to a protected page, under the lock. A parent or a child that has frames for all its pages
+// needs no turns, so the page's neighbours lose their protection too, and the kernel copies them unseen.
 [[nodiscard]] bool parent_may_copy(Context& context, Page page, Instant now);
+
+// Before such a child forks, it gets that protection back on the pages that it has not written. They could
+// otherwise never be examined, since its parent maps them too. Returns whether that is done.
+[[nodiscard]] bool guard_unwritten_pages(Context& context, Budget& budget);
 
 }  // namespace farfence::host

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <bitset>
+#include <vector>
 
 #include "base/geometry.h"
 
@@ -27,6 +28,15 @@ class SparsePages {
   void erase(Page page) {
     if (const auto found = extents_.find(extent_of(page)); found != extents_.end())
       found->second.reset(page % kExtentPages);
+  }
+  // Removes the members in one extent, and returns them in rising order. It must not be unused.
+  std::vector<Page> take_an_extent() {
+    const auto taken = extents_.extract(extents_.begin());
+    std::vector<Page> pages;
+    for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
+      if (taken.mapped()[offset]) pages.push_back(first_page_of(taken.key()) + offset);
+    }
+    return pages;
   }
   void clear() { extents_.clear(); }
 

@@ -29,6 +29,19 @@ def test_nor_does_it_in_a_grandchild_that_is_too_small_to_be_protected_itself(ma
     job.do("check")
 
 
+def test_a_child_that_has_forked_still_gives_up_what_it_shares_with_its_parent(make_rig):
+    """Its few writes have let it write most pages unseen."""
+    rig = make_rig(cache="256M")
+    job = Tenant(rig, "job", "fill 32")
+    job.pid = job.do("delegate")
+    wait_until(lambda: any(each["pid"] == job.pid and each["quota_bytes"] >= 32 * MiB for each in rig.partitions()))
+    job.do("scatter 512", "fork-sleeper 1")
+    assert job.do("reap") == 0
+    rig.cli("set", "job", "--limit", "4M")
+    wait_until(lambda: job.mib() < 4)
+    job.do("check")
+
+
 def test_its_writes_do_not_wait_for_the_outbox_that_it_has_inherited(make_rig):
     """That holds 2,048 pages, and the writes make a few more copies than the 512 that it may keep."""
     rig = make_rig(link="20Mbit")

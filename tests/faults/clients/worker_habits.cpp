@@ -29,6 +29,16 @@ void use_brief_mappings(Dice& dice) {
   }
 }
 
+// Long enough to have an extent of its own, which under `--commit touch` has no room.
+void read_empty_table(Dice& dice) {
+  constexpr size_t kBytes = 2 * kExtentBytes;
+  void* const address = mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (address == MAP_FAILED) return;
+  for (int count = 0; count < 64; ++count)
+    FARFENCE_CHECK(static_cast<volatile char*>(address)[dice.below(kBytes)] == 0);
+  FARFENCE_CHECK(munmap(address, kBytes) == 0);
+}
+
 }  // namespace
 
 void Worker::keep_a_habit() {
@@ -52,6 +62,8 @@ void Worker::keep_a_habit() {
     case 2:
       empty(table);
       return touch(false);
+    case 3:
+      return dice_.chance(0.25) ? read_empty_table(dice_) : use_brief_mappings(dice_);
     default:
       return use_brief_mappings(dice_);
   }

@@ -24,7 +24,7 @@ CHILD_REWRITES = """
 import os, sys
 data = bytearray(b"p") * (64 << 20)
 if os.fork() == 0:
-    data[::4096] = b"c" * 16384
+    data[::-4096] = b"c" * 16384
     print(os.getpid(), data.count(b"c"), flush=True)
     sys.stdin.readline()
     os._exit(0)

@@ -207,7 +207,9 @@ Calls::Verdict Calls::try_commit(Call& call, Instant now) {
   if (!std::exchange(call.begun, true)) {
     missing.clear();
     for (Page page = call.pages.first; page < call.pages.end(); page = first_page_of(extent_of(page) + 1)) {
-      if (!context_.committed(page)) missing.push_back(extent_of(page));
+      // Reading the routes of a new extent before they are written would cost a flush of the TLB.
+      if (!context_.map.open_extents().contains(extent_of(page)) || !context_.committed(page))
+        missing.push_back(extent_of(page));
     }
     room_.keep(extent_of(call.pages.first), extent_after(call.pages));
     charge_.expect(missing.size());
@@ -406,7 +408,7 @@ Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
                   "the fork was interrupted, and the donors have meanwhile lost pages that the child needs");
   }
   if (!call.begun && !context_.channel.holds.forking &&
-      (eviction_.delays_fork(now) ||
+      (!guard_unwritten_pages(context_, budget_) || eviction_.delays_fork(now) ||
        !context_.frames.may_fork(context_.surroundings.page_faults() + context_.usage.total_admitted)))
     return std::nullopt;
   if (awaits_ends(call, now)) return std::nullopt;

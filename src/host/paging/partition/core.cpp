@@ -55,7 +55,7 @@ void PartitionCore::publish(Instant now) {
   context.usage.in_outbox = context.table.count(PageState::outbox);
   context.usage.has_assistants = context.channel.assistants != 0 || context.channel.wanted.returner != 0;
   context.usage.locked = context.channel.locked_pages;
-  context.usage.total_written = context.write_protect_faults + context.copied_unseen;
+  context.usage.total_written = context.write_protect_faults;
   context.usage.written = context.table.written_pages();
   const StallTimes stalls = context.stalls.read();
   const Duration in_paging = context.miss_times.sum + stalls.of(StallKind::miss_trip) +
