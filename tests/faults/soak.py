@@ -66,6 +66,9 @@ def start_recorders(rig):
         allocating,
         rig.recorder("steady", host=1, roles="rws", size=16 * MiB, reserve=2 * MiB),
         rig.recorder("sealing", host=1, plain=True, roles="mmx", size=MiB, limit=3 * MiB),
+        rig.recorder("tabling", host=0, plain=True, roles="mx", size=MiB, limit=3 * MiB, run_class="latency",
+                     commit="touch"),
+        rig.recorder("inheriting", host=1, plain=True, roles="f", size=6 * MiB, limit=0),
         rig.recorder("purging", host=1, roles="ppx", size=MiB, limit=2 * MiB, run_class="latency"),
     ]
 
