@@ -40,3 +40,6 @@ The policy demands `farfence/containers`. Otherwise a sidecar, or a debugger's c
 
 A kubelet changes a machine's settings and cgroups, so it runs only in QEMU. One boot's kernel crashed with garbled flags just after a `cmpxchg16b`, so that guest's processor now lacks the instruction.
 On a machine with ten runnable threads for each core, the pod was still reading its 96 MiB back after seven minutes, and the API server then timed out. It was using the processor, and printed no wrong byte. A stall of farfence's own was not ruled out there. Under `ctr`, without the emulator, the same steps passed in 29 s.
+
+Two later runs also waited 800 s in vain, on a machine with four runnable threads for each core. A third sampled the pod meanwhile, and found no stall: it was served 16-27 faults a second, no wait was long, and `explain` put most of the waiting down to a lack of cores.
+The emulated guest was 93% busy, nearly all with daemons and Kubernetes. The pod had a CPU weight of 1, but a request for a whole core did not get it done in time either.
