@@ -57,11 +57,34 @@ A scan, a fork and a new child do not gather. A new daemon needs to know nothing
 
 The contended runs gathered up to 384 pages, and their pauses outlasted the deadline. Hence the bound of 160. Pauses were often given up there for a second, which spoilt the next settings' turns too, so those rows say little.
 
+## Against 0.6.1
+
+The kept design, on a quiet guest, in three alternations with 0.6.1 first. The build had the day's other work and the counters, which may cost it a little. No answer was wrong.
+
+| | 0.6.1 | Now | Aim |
+|---|--:|--:|--:|
+| 16 threads with 30% writes, thousands of misses a second | 90, 90, 84 | 86, 86, 88 | |
+| Of the rate with none | 0.48, 0.43, 0.48 | 0.55, 0.52, 0.48 | 0.8 |
+| Their miss p99, µs | 672, 688, 770 | **983, 1,024, 1,016** | |
+| 256 threads | 101, 96, 102 | 122, 119, 124 | |
+| Of the rate with none | 0.29, 0.27, 0.33 | 0.38, 0.37, 0.38 | 0.8 |
+| Their miss p99, ms | 4.4, 4.7, 4.1 | **5.7, 5.5, 5.4** | |
+| 16 threads with no writes | 186, 208, 176 | **156, 166, 183** | |
+| 256 threads with no writes | 348, 357, 313 | **323, 319, 323** | |
+| `speed --only rewrite`, GiB/s | 0.83, 0.87, 0.86 | 0.84, 0.82, 0.85 | 1.6 times |
+| `store memcached --mix --size 256M`, thousands of queries a second | 70, 70, 67 | 75, 77, 78 | Twice |
+| Loading it, times native | 11.6, 12.0, 12.1 | 10.2, 10.3, 9.9 | 4 |
+
+**Every aim is missed, and the bold figures are worse.** Sixteen writers have their rate back, but not their p99, which is about the length of a pause: 0.8 ms, where 0.6.1's way gave 0.4.
+The ratios gain from slower readers too. That loss is untraced. It is not the notes for unchanged pages, which are off now, and whose switch changed nothing for readers.
+
+In those runs, gathering by itself took 16 writers from 77 (73-80) to 87 (82-91), and eight threads with 5% writes from 127 (122-133) to 134 (131-139), with 204 tests a second for 908. memcached, whose pages are nearly all dirty, made 43 against 45.
+
 ## The roofline
 
 **Scattered writes.** A reader's miss takes 83 µs of its thread. Lifting a page's protection took 75 µs, after a second fault that we put at 45. Its flush costs each running thread [12-15 µs](store-stalls.md#the-roofline-of-a-write).
-With 30% writes and 16 spinning threads that adds 36 and 62 µs to each miss. So the rate is at most 0.46 of the readers', even if eviction is free. Threads that sleep escape the flushes, and pay as much to be woken.
-We measured 0.44, and 0.47 with no test. In a profile the workers spent 2.4 cores in flushes, and 1.4 in what we take to be wake-ups. **The aim of 0.8 needs interrupts that are several times cheaper than these guests'.**
+With 30% writes and 16 spinning threads that adds 36 and 62 µs to each miss. So the rate is about 0.46 of the readers', even if eviction is free. Threads that sleep escape the flushes, and pay as much to be woken.
+That is rough, but we measured 0.44-0.55, and the test accounts for under a tenth. In a profile the workers spent 2.4 cores in flushes, and 1.4 in what we take to be wake-ups. **The aim of 0.8 needs interrupts that are several times cheaper than these guests'.**
 
 **A rewriting scan** could fetch 359 thousand pages a second on its link, and the aim is 335. Its own thread is a fifth busy. With no test and four times the slots it made 266, and nearly all those slots then waited to be sent.
 Each page costs the host's workers 21 µs, of which 6 are the cipher's. On ten cores of a busy machine it held the partition's lock for 2.4 µs, no step over 0.55, and workers waited 7 µs for that. We found no one thing to remove.
@@ -76,7 +99,16 @@ Each page costs the host's workers 21 µs, of which 6 are the cipher's. On ten c
 | An outbox of 4,096 or 8,192 slots, for the scan | 224 and 237 against 231 |
 | 8,192 slots and 2,048 more free frames | 245 against 231, and 194 against 168 on the contended guest. That takes 32 MiB more for each job, and a daemon of 0.6.1 that took over would not find the pages in the further slots |
 | Twice the window for writes | 205 against 231, and 249 against 245 with those slots |
+| Ten times as long a spin for the partition's lock | The scan made 214 against 229, though workers waited half as long |
+| Sending a whole turn's pages without a look at the pace | 219 against 229 |
 | Lifting without a flush | By our reading, the kernel leaves the writable bit to a second fault only for a page that is shared, or not soft-dirty. `UFFDIO_COPY` makes neither |
+
+## What is left
+
+**Spinning between pauses** [had gained little](pauses.md#what-failed), but pauses are rarer now. On the quiet guest it took 16 writers from 87 (82-91) to 99 (96-102), and memcached from 43 to 49. On the contended one it took memcached from 32 to 38, and the writers' runs were too uneven to tell.
+It is not built in. Its threads would burn their cores, frames ran short 5-17 times as often, and the daemon's p99 for a miss was two to four times as long. Try it next, with a measure of the queries' tail.
+
+**The longest wait for a leaving page** was not worked on, and is still [about 4 ms](wanted-pages.md#results).
 
 ## What checks it
 
