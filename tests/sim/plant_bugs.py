@@ -50,6 +50,10 @@ BUGS = {
     "commit without a grant": [
         Edit("src/host/replicas/commitment.cpp", "!map_.write_targets(extent).empty()", "!map_.copies(extent).empty()"),
     ],
+    "a new daemon trusts a copy that has missed a write": [
+        Edit("src/host/replicas/extent_map.cpp", "  record_.extents[extent].checked_under.store(",
+             "  if (hash != 0) record_.extents[extent].checked_under.store("),
+    ],
     "zeros are mapped writable before they have room": [
         Edit("src/host/paging/plain_context.h", "is_writable(page) && committed(page)", "is_writable(page)"),
     ],
@@ -78,7 +82,7 @@ BUGS = {
         Edit("src/donor/rescuer.cpp", "if (!in_vain && !none_to_fill) return", "if (!none_to_fill) return"),
     ],
     "a write goes on at two copies though a third place could be had": [
-        Edit("src/host/replicas/extent_map.cpp", "states()[extent].makes_do ?", "committed(extent) ?"),
+        Edit("src/host/replicas/extent_map.cpp", "sets_->making_do.contains(extent) ?", "committed(extent) ?"),
     ],
     "donors keep two copies of every extent": [
         Edit("src/donor/rescuer.cpp", "equal.size() >= wire::copies_wanted(own.ticket)", "equal.size() >= 2"),

@@ -75,6 +75,28 @@ TEST_F(ExtentMapTest, ARestartIsFollowedInStepsButNoCopyThereCountsMeanwhile) {
   EXPECT_TRUE(std::ranges::all_of(map_.copies(kLast), &Copy::doubted));
 }
 
+TEST_F(ExtentMapTest, TheNextDaemonCountsOnlyCopiesThatHaveMissedNothing) {
+  PartitionRecord& record = *record_.as<PartitionRecord>();
+  const auto in_doubt_for_next = [&] {
+    ExtentMap next(record, fleet_);
+    next.restore_all();
+    return next.tally().totals().single_copy;
+  };
+  EXPECT_EQ(in_doubt_for_next(), 0);
+  map_.note_write(first_page_of(1), {map_.copies(1)[0]});
+  EXPECT_EQ(in_doubt_for_next(), 1);
+  map_.suspect_forgery(2, map_.copies(2)[0].id());
+  EXPECT_EQ(in_doubt_for_next(), 2);
+  map_.set_audited(1, map_.copies(1)[1].id(), wire::Depth::pages);
+  EXPECT_EQ(in_doubt_for_next(), 1);
+  ++record.checks_voided;
+  EXPECT_EQ(in_doubt_for_next(), kExtents);
+  --record.checks_voided;
+  generations_[0] = 7;
+  hear_donors();
+  EXPECT_EQ(in_doubt_for_next(), kExtents);
+}
+
 TEST_F(ExtentMapTest, ANewCopyOnAForgerCountsOnlyOnceItIsReadBack) {
   fleet_.watch.note_forgery(2);
   while (map_.refresh()) continue;
