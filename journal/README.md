@@ -22,6 +22,8 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [memory-tie](memory-tie.md) | Every address space holds its own userfaultfd |
 | [restart](restart.md) | The host daemon survives its own death by storing almost nothing |
 | [successor](successor.md) | A successor stands ready, serves first, and rebuilds later |
+| [quick-takeovers](quick-takeovers.md) | A dead daemon's counters mute themselves, and unchanged copies need no audit |
+| [ranges](ranges.md) | Extents are granted, cloned and freed many at a time, and get their versions when written |
 | [stuck-processes](stuck-processes.md) | A process that is stuck in the kernel holds up only itself, even across a restart |
 | [full-tmpfs](full-tmpfs.md) | A full tmpfs refuses memory, and kills no daemon |
 

@@ -11,7 +11,7 @@ The donor had backed its pages before use from the start; we had not thought of 
 | **Back them at commit and at `fork`** | 8 KiB an extent, or 0.2% of what is committed | The call is refused, as promise 4 says |
 
 Only the last was built, since the others break a promise or the target of 48 processes. It took a first `malloc` of 1 GiB from
-0.9-1.2 ms to 3.1-3.7; `fork` did not change measurably.
+0.9-1.2 ms to 3.1-3.7; `fork` did not change measurably. A process of over 1 GiB [later took the second](ranges.md#versions), with an account of the room.
 
 Reading a hole of a tmpfs mapping allocates too. A new daemon used to read every extent's entry up to the highest in use, and
 mappings are placed from the top, so it allocated 2.5 MiB a process. The record now says which groups of entries are in use.

@@ -87,6 +87,8 @@ Tests that freeze, trace or wrap the daemon use `no-successor`. The simulator re
 
 ## What is left
 
+[Later work](quick-takeovers.md) traced the stall, and [built the ranges](ranges.md). This was the list before that.
+
 - **20 ms, and 100 ms at size.** About 15 ms pass before the first process, and each takes about 2 ms more. The rest of the stall beside 48 busy services was not traced. A successor would have to hold every process's descriptors and empty tables beforehand, and its sessions with donors.
 - **New processes, children of `fork` and status wait for the whole rebuild.** So do the writes of a parent that is forking. A memory call waits only for its own process's.
 - **Ranges.** Extents are still granted, cloned, freed and entered one at a time, and an unwritten one still has its table.
