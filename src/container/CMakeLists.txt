@@ -3,7 +3,7 @@ target_link_libraries(farfence_container PUBLIC farfence_launch farfence_operato
 farfence_unit_test(container_test SOURCES edits_test.cpp runc_call_test.cpp LIBRARIES farfence_container)
 
 add_executable(farfence-runc main.cpp)
-target_link_libraries(farfence-runc PRIVATE farfence_container)
+target_link_libraries(farfence-runc PRIVATE farfence_container Zydis)
 add_dependencies(farfence-runc farfence-launcher)
 
 # It runs in any image, so it is static. Debian has no static fmt, so what uses that is compiled again.

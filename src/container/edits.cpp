@@ -106,15 +106,21 @@ Json own_mount(const std::filesystem::path& source, std::string_view place) {
 }
 
 // What Docker's default profile lacks: the test for a page's holders, and the layout for a static child.
-Json own_seccomp_rules() {
+// Looks also ask where pages are, with no nodes to move them to, and have the kernel copy them.
+Json own_seccomp_rules(bool looks_ahead) {
   const auto allow = [](const char* call, const std::map<int, uint64_t>& arguments) {
     Json rule{{"names", {call}}, {"action", "SCMP_ACT_ALLOW"}};
     for (const auto& [index, value] : arguments)
       rule["args"].push_back({{"index", index}, {"value", value}, {"op", "SCMP_CMP_EQ"}});
     return rule;
   };
-  return {allow("mbind", {{2, MPOL_LOCAL}, {3, 0}, {5, MPOL_MF_MOVE | MPOL_MF_STRICT}}),
-          allow("personality", {{0, client::kLayoutForStatic}})};
+  Json rules{allow("mbind", {{2, MPOL_LOCAL}, {3, 0}, {5, MPOL_MF_MOVE | MPOL_MF_STRICT}}),
+             allow("personality", {{0, client::kLayoutForStatic}})};
+  if (looks_ahead) {
+    rules.push_back(allow("move_pages", {{0, 0}, {3, 0}, {5, 0}}));
+    rules.push_back(allow("process_vm_readv", {}));
+  }
+  return rules;
 }
 
 // Null if it has no profile.
@@ -148,9 +154,7 @@ Result<> add_paging(Json& config, const std::string& id, const Machine& machine)
   const auto command = arguments.begin() + static_cast<std::ptrdiff_t>(start_of_command(arguments));
   const auto spec = cli::spec_from(*settings, *command);
   FARFENCE_TRY(spec);
-  if (spec->look_ahead != channel::LookAhead::absent)
-    return fail(
-        "a container cannot look ahead, since that takes the host's Zydis library and no seccomp profile");
+  const bool looks_ahead = spec->look_ahead != channel::LookAhead::absent;
   client::Invitation invitation;
   const std::filesystem::path socket = inside(kSocketsFolder) / machine.socket.filename();
   if (const auto failure = invitation.make(socket.c_str(), *spec)) return fail("{}", failure->reason.view());
@@ -162,11 +166,15 @@ Result<> add_paging(Json& config, const std::string& id, const Machine& machine)
   arguments.insert(command, launcher.begin(), launcher.end());
   process["args"] = arguments;
   set_run(process, client::encode_invitation(invitation).c_str());
-  for (const std::string_view file : {kLauncher, kPreload})
+  for (const std::string_view file : {kLauncher, looks_ahead ? kLookingPreload : kPreload})
     config["mounts"].push_back(own_mount(machine.prefix / file, file));
+  if (looks_ahead) {
+    const auto beside = std::filesystem::path(kLookingPreload).replace_filename(machine.zydis.filename());
+    config["mounts"].push_back(own_mount(machine.zydis, beside.native()));
+  }
   config["mounts"].push_back(own_mount(machine.socket.parent_path(), kSocketsFolder));
   if (Json* rules = seccomp_rules_of(config))
-    std::ranges::copy(own_seccomp_rules(), std::back_inserter(*rules));
+    std::ranges::copy(own_seccomp_rules(looks_ahead), std::back_inserter(*rules));
   return {};
 }
 
@@ -179,8 +187,9 @@ void remove_paging(Json& config) {
   erase_from(config["process"]["env"], is_run_variable);
   erase_from(config["mounts"], is_own_mount);
   if (Json* rules = seccomp_rules_of(config))
-    erase_from(*rules,
-               [own = own_seccomp_rules()](const Json& rule) { return std::ranges::count(own, rule) != 0; });
+    erase_from(*rules, [own = own_seccomp_rules(/*looks_ahead=*/true)](const Json& rule) {
+      return std::ranges::count(own, rule) != 0;
+    });
 }
 
 std::optional<std::string> run_of(const Json& config) {

@@ -15,6 +15,7 @@ using Json = nlohmann::json;
 struct Machine {
   std::filesystem::path prefix;  // Of farfence's files.
   std::filesystem::path socket;
+  std::filesystem::path zydis;  // The library, under the name by which it is loaded.
 };
 
 // Whether its annotations ask for it.

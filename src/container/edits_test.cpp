@@ -7,7 +7,7 @@
 namespace farfence::container {
 namespace {
 
-const Machine kMachine{"/usr", "/run/farfence/host.sock"};
+const Machine kMachine{"/usr", "/run/farfence/host.sock", "/lib/libZydis.so.4.0"};
 
 Json config_with(const Json& annotations, const Json& arguments = {"/bin/graph", "--fast"}) {
   Json config = R"({"process": {"env": ["PATH=/bin"]}, "mounts": [{"destination": "/dev"}],
@@ -43,9 +43,17 @@ TEST(Annotations, AreReadAsTheFlagsOfRunAre) {
   EXPECT_EQ(refusal_of({{"farfence/limit", "64"}}), "farfence/limit: '64' has no unit; write 64M or 64G");
 }
 
-TEST(Annotations, CannotAskForLookingAhead) {
-  EXPECT_TRUE(
-      refusal_of({{"farfence/look-ahead", "true"}}).starts_with("a container cannot look ahead, since"));
+TEST(Annotations, GiveOnlyLooksWhatTheyNeed) {
+  const Json given = config_with({{"farfence/look-ahead", "true"}});
+  Json looking = paged(given);
+  for (const char* needed : {"/dev/farfence/lib/look-ahead/libZydis.so.4.0",
+                             "/usr/lib/look-ahead/libfarfence-preload.so", "move_pages"}) {
+    EXPECT_NE(looking.dump().find(needed), std::string::npos) << needed;
+    EXPECT_EQ(paged(config_with({{"farfence/limit", "8M"}})).dump().find(needed), std::string::npos)
+        << needed;
+  }
+  remove_paging(looking);
+  EXPECT_EQ(looking, given);
 }
 
 TEST(Annotations, CannotChooseWhatIsMounted) {

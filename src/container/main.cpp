@@ -1,5 +1,7 @@
 // farfence-runc: an OCI runtime that prepares a container for paging, if its annotations ask for that, and
 // then becomes runc. docs/containers.md is its manual.
+#include <Zydis/Zydis.h>
+#include <dlfcn.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 
@@ -18,6 +20,12 @@ namespace farfence::container {
 namespace {
 
 namespace fs = std::filesystem;
+
+fs::path path_of_zydis() {
+  Dl_info library{};
+  dladdr(reinterpret_cast<const void*>(&ZydisGetVersion), &library);
+  return library.dli_fname;
+}
 
 // Returns only on failure.
 Result<> become_runtime(std::vector<std::string> words) {
@@ -79,7 +87,8 @@ Result<> prepare_container(const RuncCall& call) {
   remove_paging(config);
   if (is_to_be_paged(config)) {
     const Machine machine{.prefix = this_program().parent_path().parent_path(),
-                          .socket = fs::absolute(*cli::chosen_socket({}))};
+                          .socket = fs::absolute(*cli::chosen_socket({})),
+                          .zydis = path_of_zydis()};
     FARFENCE_TRY(add_paging(config, call.id, machine));
     FARFENCE_TRY(check_sockets_folder(machine.socket));
   }

@@ -10,6 +10,7 @@ inline constexpr std::string_view kOwnFolder = "/dev/farfence/";
 // Within that, and within the prefix under which farfence is installed.
 inline constexpr std::string_view kLauncher = "lib/farfence-launcher";
 inline constexpr std::string_view kPreload = "lib/libfarfence-preload.so";
+inline constexpr std::string_view kLookingPreload = "lib/look-ahead/libfarfence-preload.so";
 // Only within the first.
 inline constexpr std::string_view kSocketsFolder = "run";
 

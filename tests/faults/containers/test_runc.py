@@ -192,6 +192,14 @@ def test_podman_with_dockers_profile(cluster, podman, image, options):
     finish(guest, sweeper)
 
 
+def test_a_container_can_look_ahead(podman, image):
+    """The image has no Zydis, and the profile forbids two calls of looks. A process that cannot look says so."""
+    script = 'echo sweep | sweeper 32 && while read -r line; do echo "$line"; done </proc/self/maps'
+    result = podman.run(podman.add_image(image), ["sh", "-c", script], annotations_of(limit="8M", look_ahead="true"))
+    assert result.stdout.startswith("ready\nok\n") and "farfence" not in result.stderr
+    assert "/dev/farfence/lib/look-ahead/libZydis" in result.stdout
+
+
 def test_podman_shows_why_an_annotation_is_refused(podman, image):
     result = podman.run(podman.add_image(image), ["env"], annotations_of(reserv="1G"), check=False)
     assert result.returncode != 0 and "there is no annotation farfence/reserv;" in result.stderr
