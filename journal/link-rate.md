@@ -123,3 +123,11 @@ Such a node counts 25 Gbit/s as borne, so it goes lower only after a queue has s
 Later it counts 1.9-2.3 Gbit/s as borne, since traffic at 60% of a rate passes for proof of all of it.
 
 A queue that overflows now lowers the rate without that wait, and its losses set no `LossLimit`, which had hidden the queue and filled it again at each rise. In the one run since, the first cut still came after 4 s.
+
+## A rate that was never carried
+
+A short queue cannot lower the rate below what the link has carried before. But a spell without a queue credited the link with the rate that a probe had just named, and traffic follows a rising rate late.
+So a modelled link of 2 Gbit/s was held at 2.4-3.0 for seconds, with its queue overflowing. A probe now earns that credit only after 100 ms.
+
+In a **simulated** cold start of 60 hosts on eight donors, the faults' p99 in the second second was over 1 ms in 3 seeds of 40, and in 5 after unrelated changes had reshuffled them. With this it was in none, and the worst was 0.72 ms.
+It was found because one of a test's two seeds became such a one.
