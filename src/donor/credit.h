@@ -24,6 +24,7 @@ class CreditPool {
   explicit CreditPool(double link_rate);
 
   void set_link_rate(double rate) { link_rate_ = rate; }
+  [[nodiscard]] double link_rate() const { return link_rate_; }
   // Records bulk bytes, and returns the caller's share.
   double spend(const CallerId& caller, Flow flow, size_t bytes, Instant now);
   // A batch run's miss is paging too. Now and then one pays for all since the last, so few take the lock.

@@ -13,6 +13,13 @@ namespace farfence::donor {
 // Demand reads wait behind whole messages, so these are as short as paging's are beside them.
 inline constexpr size_t kPagesPerPull = 8;
 
+// On a slow link, that takes fewer pages.
+inline size_t longest_pull(double link_rate) {
+  constexpr Duration kLongestOnLink = 25us;
+  return std::clamp<size_t>(static_cast<size_t>(link_rate * to_seconds(kLongestOnLink) / kPageBytes), 2,
+                            kPagesPerPull);
+}
+
 // Spaces out messages to a rate in bytes a second.
 class Pacer {
  public:
@@ -45,7 +52,8 @@ class SyncSourceLink {
     return unanswered_since_ != kNever && now - unanswered_since_ >= std::max(kPatience, 4 * timeout());
   }
 
-  [[nodiscard]] size_t pages_per_pull() const { return pages_per_pull_; }
+  [[nodiscard]] size_t pages_per_pull() const { return std::min(pages_per_pull_, longest_pull_); }
+  void set_longest_pull(size_t pages) { longest_pull_ = pages; }
 
   // Whether the path delivers too little for a whole group to be repaired in time, though credit is to spare.
   [[nodiscard]] bool crawls() const { return crawls_ && in_flight_ != 0; }
@@ -109,13 +117,14 @@ class SyncSourceLink {
     if (!heard_) return 2;
     const double messages =
         credit_ * to_seconds(2 * least_round_trip_ + slack_) / (kPagesPerPull * kPageBytes);
-    return static_cast<uint32_t>(std::clamp(messages, 8.0, 128.0));
+    return static_cast<uint32_t>(std::clamp(messages, 8.0, 128.0)) * kPagesPerPull / longest_pull_;
   }
 
   Pacer pacer_;
   bool heard_ = false;
   uint32_t in_flight_ = 0;
   size_t pages_per_pull_ = kPagesPerPull;
+  size_t longest_pull_ = kPagesPerPull;
   unsigned replies_ = 0;
   double credit_ = 0;
   Duration round_trip_{};

@@ -10,7 +10,8 @@ using wire::Status;
 
 namespace {
 
-constexpr ptrdiff_t kMaxActive = 8;  // Not counting those of a later rank.
+// Not counting those of a later rank. With fewer, all may wait for one busy source.
+constexpr ptrdiff_t kMaxActive = 16;
 // Beyond these a sync is not queued, or its outcome not kept. Either way the host's next asking starts it.
 constexpr size_t kMaxJobs = 3072;  // For each rank, which may also use the room of later ones.
 constexpr size_t kMaxOutcomes = 4096;
@@ -276,6 +277,7 @@ Instant Syncer::send_pulls(Instant now, Sender& sender) {
 
 void Syncer::send_pull(const std::shared_ptr<Job>& job, Instant now, Sender& sender) {
   SyncSourceLink& link = links_[job->source.address];
+  link.set_longest_pull(longest_pull(inbound_.link_rate()));
   const auto count = static_cast<uint16_t>(std::min(job->unasked.size(), link.pages_per_pull()));
   last_pull_id_ = std::max(last_pull_id_ + 1, nanoseconds_of(now));
   const Pull& pull = pulls_[last_pull_id_] = {

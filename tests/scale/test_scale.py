@@ -38,6 +38,11 @@ def test_neither_scans_nor_the_start_of_a_repair_queue_before_services_at_a_full
     assert outcome["steady_p99_us"] <= 100 and outcome["after"]["worst_second_access_p99_us"] <= 70
 
 
+def test_a_modelled_repair_on_slow_links_has_short_messages_in_front_of_services():
+    outcome = model("kill", stored="1G", link="3Gbit", writing_scans=0, reading_scans=0)
+    assert outcome["finished"] and outcome["after"]["worst_second_access_p99_us"] <= 100
+
+
 def test_no_two_modelled_donors_share_much_more_than_the_mean():
     """The mean pair shares six groups. By chance alone, the closest would share over twice as many."""
     closest = [model("kill", seed=seed, hosts=30, donors=16, processes=24, stored="2880M", group_extents=8, faults=0,
