@@ -43,6 +43,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [walks](walks.md) | Memory calls, forks and restarts work a little at a time |
 | [nudges](nudges.md) | An unmodified thread spins in a signal handler instead of sleeping |
 | [look-ahead](look-ahead.md) | A waiting thread interprets its instructions onward, and asks for the pages that they need |
+| [native-looks](native-looks.md) | Looks run as native code, in passes, and keep off the address space's lock |
 | [services-tail](services-tail.md) | Evictors offer their cores, services preempt batch work, and what is left of the tail |
 | [miss-timeline](miss-timeline.md) | Where a miss's time goes on a full host |
 | [threads-without-a-core](threads-without-a-core.md) | Why no nudge by io_uring, longer spin or key in the program, and moving a waiting thread to an idle core |

@@ -5,6 +5,8 @@ A throw-away prototype had interpreted its instructions onward, and made a gathe
 
 **Choice.** `farfence run --look-ahead`, off by default, in a second build of the preload library. It removes over half of the waits of a C++ graph and of Redis, but only 5 and 9% of their time. Python gains nothing, and memcached lost 11%. No speed target was met.
 
+This is the first design. [Native looks](native-looks.md) replaced its interpreter, its rule for ending a look, and its refusal of containers.
+
 ## How it was measured
 
 One client sent one query at a time to the benchmarks' graph services (50,000 vertices), and 20-key reads to memcached and Redis (200,000 values). A quarter was local, and popularity was skewed. The link was simulated: 3 µs and 25 Gbit/s.

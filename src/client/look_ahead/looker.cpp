@@ -35,7 +35,8 @@ Looker* Looker::make(LookedAt& listed) {
   return new (own) Looker(listed, std::span<std::byte, Code::kRoomBytes>(room, Code::kRoomBytes));
 }
 
-// So looks lose at most a hundredth of the time that a place's misses take.
+// A look that finds nothing takes about as long as a miss. So such looks cost a hundredth of a place's
+// misses.
 bool Looker::Account::allows(uint64_t ticks_for_miss) {
   if (saved_ >= 0) return true;
   saved_ += static_cast<int32_t>(ticks_for_miss / 100);
@@ -45,7 +46,7 @@ bool Looker::Account::allows(uint64_t ticks_for_miss) {
 // No one look counts for much, since its thread may have been preempted.
 void Looker::Account::add(int64_t ticks, uint64_t ticks_for_miss) {
   const auto miss = static_cast<int64_t>(ticks_for_miss);
-  saved_ = static_cast<int32_t>(std::min(saved_ + std::max(ticks, -6 * miss), 50 * miss));
+  saved_ = static_cast<int32_t>(std::clamp(saved_ + std::max(ticks, -6 * miss), -miss, 50 * miss));
 }
 
 // A pass goes on without the pages that it finds, so it cannot see what they lead to. The next one can.

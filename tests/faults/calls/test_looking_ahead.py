@@ -17,7 +17,18 @@ def await_looks(rig, name):
     wait_until(lambda: made() > before + 3, PATIENCE)
 
 
+def hide_the_machines_load(rig):
+    """No thread spins, and so none looks, while the host daemon finds its machine overloaded."""
+    stat = rig.dir / "stat"
+    stat.write_text("cpu\nprocs_running 1\n")
+    rig.wrap("host0", ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /proc/stat && exec "$@"', stat])
+    rig.configure("host0", no_successor=False)
+    rig.restart("host0")
+    rig.await_health()
+
+
 def test_looks_go_on_through_kills_of_both_daemons(rig):
+    hide_the_machines_load(rig)
     rig.recorder("forking", roles="rwf", size=16 * MiB, copies=3, commit="touch", **LOOKING).do("work")
     rig.recorder("remapping", roles="rvmx", size=8 * MiB, limit=3 * MiB, **LOOKING).do("work")
     dice = random.Random(1)
