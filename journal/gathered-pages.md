@@ -36,6 +36,9 @@ Each also interrupts every busy core of the machine, and takes the address space
 So for 20 ms after an order of dirty pages, further ones stay mapped, and clean victims go ahead. They leave once there are 32, or 160 in a process that pauses. Until then they take none of the frames that are kept free, and a write to one costs nothing.
 A scan, a fork and a new child do not gather. A new daemon needs to know nothing, since the pages are simply dirty.
 
+Our first version also took a gathered page that had been discarded and written again, which the policy by then listed. We and a second reader judged the stale entry harmless, since a victim is checked. A probe is not, and the daemon aborted in two seeds of the simulator.
+A gathered page now bears the mark of one that the policy does not list, which it loses when it leaves.
+
 | On the quiet guest, with pauses | Pages a test | 16 writers | Waits for a frame, a second |
 |---|--:|--:|--:|
 | No gathering | 61 | 71 (66-79) | 34 |

@@ -40,7 +40,7 @@ struct PageWord {
   bool awaited : 1;  // A thread waits for it, and is woken if the load is called off.
   bool write : 1;    // It is to be mapped writable, if its mapping allows that.
   // While it is clean, unprotecting or dirty:
-  bool unlisted : 1;  // The policy has yet to read of its arrival in the log.
+  bool unlisted : 1;  // The policy has yet to read of its arrival in the log, or Eviction has gathered it.
 };
 
 // Each page's state and version: nine bytes for each page that was touched.

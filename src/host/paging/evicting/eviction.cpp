@@ -427,7 +427,8 @@ std::optional<Page> Eviction::next_gathered() {
   while (!gathered_.empty() && context_.table.queued() > kWorkingPages) {
     const Page page = gathered_.front();
     gathered_.pop_front();
-    if (context_.table.state(page) == PageState::dirty) return page;
+    // One that has left and come back is the policy's again.
+    if (context_.table.state(page) == PageState::dirty && context_.table.take_unlisted(page)) return page;
   }
   return std::nullopt;
 }
@@ -483,6 +484,7 @@ void Eviction::choose_victims(uint64_t count, Instant now) {
       continue;
     }
     if (dirty && gathers) {
+      context_.table.set_state(*page, PageState::dirty, /*unlisted=*/true);
       gathered_.push_back(*page);
       gathers = gathers_dirty_pages(now);
       if (!gathers && victims_.size() + gathered_.size() > count) return;  // They leave together, next time.

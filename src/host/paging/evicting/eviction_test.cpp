@@ -20,6 +20,7 @@ class ABusyProcess : public TestHost {
     for (Page page = 0; page < first_page_of(kExtents); ++page) {
       const Instant now = now_ + page * each;
       context_.admit(page, is_dirty(page), Arrival::demanded);
+      after_each_();
       for (bool is_due = true; is_due; carry_out(moves))
         is_due = eviction_.evict(/*pressed=*/false, now) == now;
     }
@@ -27,6 +28,7 @@ class ABusyProcess : public TestHost {
   }
 
   Context context_{parts_};
+  std::function<void()> after_each_ = [] {};
 
  private:
   void carry_out(std::vector<size_t>& moves) {
@@ -65,6 +67,22 @@ TEST_F(ABusyProcess, GathersMoreForAPause) {
 TEST_F(ABusyProcess, KeepsNoDirtyPageForLongThoughNoOtherJoinsIt) {
   const auto is_dirty = [](Page page) { return page / 256 == 18 && is_one_of_few(page); };
   EXPECT_GT(take_pages(is_dirty, /*each=*/50us).size(), 1U);
+}
+
+TEST_F(ABusyProcess, LeavesToThePolicyAGatheredPageThatIsDiscardedAndWrittenAgain) {
+  int turn = 0;
+  after_each_ = [&] {
+    if (++turn % 700 != 0) return;
+    for (Page page = 0; page < first_page_of(kExtents); ++page) {
+      if (context_.table.state(page) != PageState::dirty) continue;
+      context_.policy.forget(page);
+      context_.table.set_state(page, PageState::absent);
+      context_.admit(page, /*dirty=*/true, Arrival::demanded);
+    }
+  };
+  take_pages(is_one_of_few, /*each=*/50us);
+  while (const auto page = context_.policy.choose_victim())
+    ASSERT_TRUE(is_queued(context_.table.state(*page))) << *page;
 }
 
 TEST_F(ABusyProcess, StaysWithinItsQuotaIfAllPagesAreDirty) {
