@@ -49,10 +49,10 @@ void SimProcess::discard(PageRange pages) {
   }
 }
 
-Duration SimProcess::touch(Page page, Instant now) {
+Duration SimProcess::touch(Page page, Instant now, Toucher toucher) {
   if (!touched_[page]) ++usage_.written;
   touched_[page] = true;
-  return is_resident(page) ? Duration() : fault(page, now);
+  return is_resident(page) ? Duration() : fault(page, now, toucher);
 }
 
 void SimProcess::tend(Instant now) {
@@ -62,11 +62,12 @@ void SimProcess::tend(Instant now) {
   account().report(usage_);
 }
 
-Duration SimProcess::fault(Page page, Instant now) {
+Duration SimProcess::fault(Page page, Instant now, Toucher toucher) {
   const bool fresh = states_[page] == State::fresh;
   ahead_.clear();
-  membership_.policy->on_absent(page, fresh ? host::Absence::fresh : host::Absence::remote, fresh, now,
-                                ahead_);
+  if (!fresh) membership_.policy->note_site(page, toucher.site, now);
+  membership_.policy->on_absent(page, fresh ? host::Absence::fresh : host::Absence::remote,
+                                fresh || toucher.writes, now, ahead_);
   FARFENCE_CHECK(free_frames() > 0);
   load(page, fresh ? host::Arrival::fresh : host::Arrival::demanded);
   if (!fresh) {
