@@ -49,10 +49,10 @@ void SimProcess::discard(PageRange pages) {
   }
 }
 
-Duration SimProcess::touch(Page page, Instant now, Toucher toucher) {
+Duration SimProcess::touch(Page page, Instant now) {
   if (!touched_[page]) ++usage_.written;
   touched_[page] = true;
-  return is_resident(page) ? Duration() : fault(page, now, toucher);
+  return is_resident(page) ? Duration() : fault(page, now);
 }
 
 void SimProcess::tend(Instant now) {
@@ -62,12 +62,11 @@ void SimProcess::tend(Instant now) {
   account().report(usage_);
 }
 
-Duration SimProcess::fault(Page page, Instant now, Toucher toucher) {
+Duration SimProcess::fault(Page page, Instant now) {
   const bool fresh = states_[page] == State::fresh;
   ahead_.clear();
-  if (!fresh) membership_.policy->note_site(page, toucher.site, now);
-  membership_.policy->on_absent(page, fresh ? host::Absence::fresh : host::Absence::remote,
-                                fresh || toucher.writes, now, ahead_);
+  membership_.policy->on_absent(page, fresh ? host::Absence::fresh : host::Absence::remote, fresh, now,
+                                ahead_);
   FARFENCE_CHECK(free_frames() > 0);
   load(page, fresh ? host::Arrival::fresh : host::Arrival::demanded);
   if (!fresh) {

@@ -7,12 +7,6 @@
 
 namespace farfence::cache_sim {
 
-// What the pager learns of a touch that misses.
-struct Toucher {
-  uint16_t site = 0;
-  bool writes = false;
-};
-
 // A process and its pager, page by page, around the shipped frame account and page policy.
 //
 // It models what the policy can feel: batched eviction, read-ahead that does not fit, and the time that
@@ -23,7 +17,7 @@ class SimProcess {
   [[nodiscard]] SimProcess fork(host::CacheRun& run, Instant now) const;
 
   // Returns the time that the touch waited.
-  Duration touch(Page page, Instant now, Toucher toucher = {});
+  Duration touch(Page page, Instant now);
   // As munmap does.
   void discard(PageRange pages);
   // What the pager does when it is woken or a tick has passed. A stopped process does none of it.
@@ -43,7 +37,7 @@ class SimProcess {
   SimProcess(host::CacheRun& run, const std::vector<State>& inherited, Instant now);
 
   static std::vector<State> first_resident(uint32_t pages, uint32_t resident);
-  Duration fault(Page page, Instant now, Toucher toucher);
+  Duration fault(Page page, Instant now);
   void load(Page page, host::Arrival arrival);
   void evict(Page page);
   void warm();

@@ -59,8 +59,6 @@ class PagePolicy {
   virtual void set_stored_test(IsStored test) = 0;
   // The page is about to be named in a call, so what is known of it may be brought into the CPU's cache.
   virtual void anticipate(Page page) const = 0;
-  // Who has missed the page: a hash of the instruction, or else of the thread. Comes before on_absent.
-  virtual void note_site(Page /*page*/, uint16_t /*site*/, Instant /*now*/) {}
   // A thread needs a page. Comes before that page's admit. Fills `ahead`, which comes in empty.
   virtual void on_absent(Page page, Absence absence, bool write, Instant now, ReadAhead& ahead) = 0;
   // Frames to keep free for the next read-ahead, on top of eviction_slack.

@@ -26,7 +26,6 @@ struct PageEvent {
   RoughDuration earlier{};  // All that a miss waited before `time`, or that reply's time on the link.
   Page page = 0;
   DonorIndex donor = 0;
-  uint16_t site = 0;  // Of a miss: see PagePolicy::note_site.
   Kind kind{};
   bool write : 1 = false;
   bool asked : 1 = false;    // Of a miss: a request has gone to `donor`.

@@ -37,7 +37,6 @@ class PageQueues {
 
   // To the back of `place`, from wherever it is.
   void move(Page page, Place place, uint8_t note = 0);
-  void set_note(Page page, uint8_t note) { tag(page).note = note; }
   // Swaps the newest page of the queue with one drawn evenly.
   void shuffle_newest(Place queue, Dice& dice);
   // A flag that stays with the page as it moves. Returns its former value.

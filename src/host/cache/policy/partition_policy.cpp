@@ -18,11 +18,6 @@ constexpr Duration kLongestTrialStart = 10s;  // A page that is taken later begi
 
 }  // namespace
 
-void PartitionPolicy::note_site(Page page, uint16_t site, Instant now) {
-  const bool hk = housekeeping_.on_miss(site, now, replacement_.resident());
-  if (!hk) awaited_by_queries_.insert(page);
-}
-
 void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant now, ReadAhead& ahead) {
   now_ = now;
   if (absence == Absence::fresh) {
@@ -31,11 +26,6 @@ void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant 
       ahead = {.ranges = {*discarded}, .for_write = write};
       return;
     }
-  }
-  for (DenseBlocks* const blocks : {&written_blocks_, &read_blocks_}) {
-    if (!blocks->has_fetched_around(page)) continue;
-    if (absence != Absence::arriving) follow_blocks(*blocks, page, write, ahead);
-    return limit_unread();
   }
   Stream* stream = runs_.awaits(page, now) ? nullptr : streams_.follow(page, absence, now);
   const uint64_t budget = read_ahead_budget();
@@ -69,37 +59,16 @@ void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant 
     ahead.ranges.push_back({page - page % kFetchedTogether, kFetchedTogether});
     ahead.stored_only = true;
   }
-  const bool is_scans = run.finding == Finding::scan || (stream != nullptr && stream->is_scan());
-  const bool is_allocators = write && written_blocks_.is_following() && absence != Absence::arriving;
-  if (is_allocators || (absence == Absence::remote && !is_scans))
-    follow_blocks(write ? written_blocks_ : read_blocks_, page, write, ahead);
-  read_blocks_.note_miss(page);
-  written_blocks_.note_miss(page);
-  limit_unread();
+  const uint64_t most_unread =
+      std::min(streams_.most_unread() + runs_.most_unread(now), account_.target() * 2 / 3);
+  replacement_.limit_unread(most_unread);
+  tally_.leave_unjudged(most_unread);
 
-  if (absence != Absence::remote || is_scans) return;
+  if (absence != Absence::remote || run.finding == Finding::scan || (stream != nullptr && stream->is_scan()))
+    return;
   count_in_trial(page, ahead);
   if (queues_.place_of(page) != Place::probed) gauge_.count_miss();
   if (queues_.set_watched(page, false)) gauge_.on_return(page, now);
-}
-
-uint64_t PartitionPolicy::span_of_blocks() const { return std::min<uint64_t>(account_.target() / 8, 8192); }
-
-void PartitionPolicy::follow_blocks(DenseBlocks& blocks, Page page, bool write, ReadAhead& ahead) {
-  if (account_.reserved() == 0 || span_of_blocks() < 4 * DenseBlocks::kBlockPages) return;
-  const uint64_t pages = blocks.on_miss(page, write, span_of_blocks(), ahead);
-  if (pages == 0) return;
-  victims_until_blocks_end_ = replacement_.resident();
-  gauge_.count_streamed(pages, false);
-  gauge_.note_need(replacement_.resident() + pages);
-}
-
-void PartitionPolicy::limit_unread() {
-  const uint64_t in_blocks = victims_until_blocks_end_ != 0 ? span_of_blocks() : 0;
-  const uint64_t most =
-      std::min(streams_.most_unread() + runs_.most_unread(now_) + in_blocks, account_.target() * 2 / 3);
-  replacement_.limit_unread(most);
-  tally_.leave_unjudged(most);
 }
 
 // The trial has its answer, that the process is no scan, and need cost it nothing more.
@@ -124,8 +93,6 @@ uint64_t PartitionPolicy::headroom() const {
 void PartitionPolicy::on_first_write(Page page) {
   streams_.note_write(page);
   runs_.note_write(page);
-  read_blocks_.note_write(page);
-  written_blocks_.note_write(page);
 }
 
 void PartitionPolicy::admit(Page page, Arrival arrival) {
@@ -134,11 +101,6 @@ void PartitionPolicy::admit(Page page, Arrival arrival) {
   stop_watching(page);
   trial_.erase(page);
   if (arrival == Arrival::ahead) tally_.count_fetched();
-  if (arrival != Arrival::demanded) {
-    read_blocks_.note_read_ahead(page);
-    written_blocks_.note_read_ahead(page);
-  }
-  const bool for_query = awaited_by_queries_.erase(page) != 0;
   if (!fence_) {
     queues_.move(page, Place::main);
   } else if (replacement_.is_expected(page)) {
@@ -154,16 +116,14 @@ void PartitionPolicy::admit(Page page, Arrival arrival) {
     queues_.move(page, Place::main);
   } else {
     replacement_.admit(page, arrival == Arrival::demanded);
-    if (for_query) replacement_.mark_as_queries(page, housekeeping_.is_under_way(now_));
   }
   publish_sizes();
 }
 
 std::optional<Page> PartitionPolicy::choose_victim() {
   frames_scarce_until_ = now_ + kScarcityMemory;
-  const auto victim = replacement_.choose_victim(housekeeping_.is_under_way(now_));
+  const auto victim = replacement_.choose_victim();
   if (!victim) return std::nullopt;
-  victims_until_blocks_end_ = minus_or_zero(victims_until_blocks_end_, 1);
   if ((!victim->spent || gauge_.values_spent_pages()) &&
       dice_.below(replacement_.resident()) < Gauge::kVictimsWatchedPerPass) {
     queues_.set_watched(victim->page, true);

@@ -1,14 +1,11 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_set.h>
 
 #include "host/cache/curve/gauge.h"
 #include "host/cache/frame_account.h"
 #include "host/cache/page_policy.h"
-#include "host/cache/policy/dense_blocks.h"
 #include "host/cache/policy/first_touches.h"
-#include "host/cache/policy/housekeeping.h"
 #include "host/cache/policy/replacement.h"
 #include "host/cache/policy/run_reader.h"
 #include "host/cache/policy/streams.h"
@@ -25,7 +22,6 @@ class PartitionPolicy final : public PagePolicy {
 
   void set_stored_test(IsStored test) override { is_stored_ = std::move(test); }
   void anticipate(Page page) const override { queues_.anticipate(page); }
-  void note_site(Page page, uint16_t site, Instant now) override;
   void on_absent(Page page, Absence absence, bool write, Instant now, ReadAhead& ahead) override;
   [[nodiscard]] uint64_t headroom() const override;
   [[nodiscard]] ReadAheadTotals read_ahead_totals() const override { return tally_.totals(); }
@@ -43,9 +39,6 @@ class PartitionPolicy final : public PagePolicy {
 
  private:
   [[nodiscard]] uint64_t read_ahead_budget() const;
-  [[nodiscard]] uint64_t span_of_blocks() const;
-  void follow_blocks(DenseBlocks& blocks, Page page, bool write, ReadAhead& ahead);
-  void limit_unread();
   void drop_behind(Stream& stream, Absence absence);
   void count_in_trial(Page page, ReadAhead& ahead);
   void stop_watching(Page page);
@@ -63,12 +56,6 @@ class PartitionPolicy final : public PagePolicy {
   Tally tally_;
   Streams streams_{queues_, tally_};
   RunReader runs_{queues_, replacement_, is_stored_, dice_, tally_};
-  // Apart, so that a collector's scattered reads do not hide an allocator's writes.
-  DenseBlocks read_blocks_{DenseBlocks::Misses::reads, queues_, replacement_, is_stored_, dice_, tally_};
-  DenseBlocks written_blocks_{DenseBlocks::Misses::writes, queues_, replacement_, is_stored_, dice_, tally_};
-  uint64_t victims_until_blocks_end_ = 0;
-  Housekeeping housekeeping_;
-  absl::flat_hash_set<Page> awaited_by_queries_;
   absl::btree_set<Page> trial_;  // The pages of a trial that are still out.
   uint64_t trial_misses_ = 0;
   Instant last_trial_page_;

@@ -18,13 +18,9 @@ constexpr int64_t kDebitPerMiss = 64;
 constexpr uint8_t kWasSpent = 1;
 constexpr uint8_t kExpected = 2;
 constexpr uint8_t kExpectedByScan = 3;
-constexpr uint8_t kExpectedInBlock = 4;
 // The notes on an unread one.
 constexpr uint8_t kForScan = 1;
 constexpr uint8_t kToKeep = 2;
-constexpr uint8_t kInBlock = 3;
-// A flag beside the lives of one on probation or in the main queue.
-constexpr uint8_t kQueries = 128;
 
 }  // namespace
 
@@ -42,11 +38,6 @@ void Replacement::admit(Page page, bool missed) {
   } else {
     put_on_probation(page, missed);
   }
-}
-
-void Replacement::mark_as_queries(Page page, bool during_housekeeping) {
-  queues_.set_note(page, queues_.note_on(page) | kQueries);
-  if (during_housekeeping && 0) queues_.move(page, Place::main, queues_.note_on(page));
 }
 
 void Replacement::admit_unread(Page page, bool for_scan) {
@@ -73,24 +64,11 @@ uint64_t Replacement::expect(PageRange pages, bool for_scan) {
   return to_come;
 }
 
-void Replacement::expect_in_block(PageRange pages) {
-  for (Page page = pages.first; page != pages.end(); ++page) {
-    const Place place = queues_.place_of(page);
-    if (place == Place::away || place == Place::ghost) queues_.move(page, Place::away, kExpectedInBlock);
-    if (place == Place::probation || place == Place::unread || place == Place::spent)
-      queues_.move(page, Place::unread, kInBlock);
-  }
-}
-
 bool Replacement::is_expected(Page page) const {
   return queues_.place_of(page) == Place::away && queues_.note_on(page) >= kExpected;
 }
 
-void Replacement::admit_expected(Page page) {
-  const uint8_t note = queues_.note_on(page);
-  admit_unread(page, note == kExpectedByScan);
-  if (note == kExpectedInBlock) queues_.set_note(page, kInBlock);
-}
+void Replacement::admit_expected(Page page) { admit_unread(page, queues_.note_on(page) == kExpectedByScan); }
 
 bool Replacement::was_spent(Page page) const {
   return queues_.place_of(page) == Place::away && queues_.note_on(page) == kWasSpent;
@@ -120,19 +98,17 @@ void Replacement::limit_unread(uint64_t most) {
       queues_.move(page, Place::main);
     } else if (queues_.note_on(page) == kForScan) {
       mark_spent(page);
-    } else if (queues_.note_on(page) == kInBlock) {
-      mark_block_spent(page);
     } else {
       put_on_probation(page, false);
     }
   }
 }
 
-std::optional<Replacement::Victim> Replacement::choose_victim(bool for_housekeeping) {
+std::optional<Replacement::Victim> Replacement::choose_victim() {
   const bool displacing = loops_ >= kLoopsToDisplace && loop_credit_ >= kCreditPerEviction && reusable() > 0;
   if (queues_.size(Place::spent) > 0 && !displacing) return Victim{evict_spent(), true};
   if (displacing) loop_credit_ -= kCreditPerEviction;
-  if (reusable() > 0) return Victim{evict_reusable(for_housekeeping), false};
+  if (reusable() > 0) return Victim{evict_reusable(), false};
   if (queues_.size(Place::unread) == 0) return std::nullopt;
   const Page page = queues_.oldest(Place::unread);
   queues_.move(page, Place::away, kWasSpent);
@@ -176,19 +152,11 @@ void Replacement::put_on_probation(Page page, bool missed) {
   // It can be this long only when nothing is being evicted from it, and then there is room for all.
   if (queues_.size(Place::probation) <= probation_length() + eviction_slack(resident()) * 3 / 2) return;
   const Page oldest = queues_.oldest(Place::probation);
-  const uint8_t flag = queues_.note_on(oldest);
-  if (!missed) return queues_.move(oldest, Place::main, flag);
+  if (!missed) return queues_.move(oldest, Place::main);
   // The hottest pages miss first. In that order they would also leave first, and miss again in one burst.
   queues_.move(oldest, Place::main,
-               flag | lives_for(static_cast<double>(resident()) / static_cast<double>(reusable())));
+               lives_for(static_cast<double>(resident()) / static_cast<double>(reusable())));
   queues_.shuffle_newest(Place::main, dice_);
-}
-
-void Replacement::mark_block_spent(Page page) {
-  const Page first = page - (page % kDenseBlockPages);
-  for (Page other = first; other != first + kDenseBlockPages; ++other) {
-    if (queues_.note_on(other) == kInBlock) mark_spent(other);
-  }
 }
 
 void Replacement::notice_scout(Page page) {
@@ -210,25 +178,16 @@ Page Replacement::evict_spent() {
   return page;
 }
 
-Page Replacement::evict_reusable(bool for_housekeeping) {
-  const uint64_t cost = 2;
-  const uint64_t most = reusable() * cost / (cost + 1);
-  shelter_ = for_housekeeping ? std::min(shelter_ + 1, most) : most;
-  for (int passes = 0;; ++passes) {
-    const bool from_main =
-        queues_.size(Place::probation) <= probation_length() && queues_.size(Place::main) > 0;
-    const Page page = queues_.oldest(from_main ? Place::main : Place::probation);
-    const uint8_t note = queues_.note_on(page);
-    if (passes < kMostPassesPerVictim && for_housekeeping && (note & kQueries) != 0 && shelter_ >= cost) {
-      shelter_ -= cost;
-      queues_.move(page, Place::main, note);
-    } else if (passes < kMostPassesPerVictim && (note & ~kQueries) != 0) {
-      queues_.move(page, Place::main, note - 1);
-    } else {
-      ghosts_.add(page, from_main, resident());
-      return page;
-    }
+Page Replacement::evict_reusable() {
+  const bool from_main =
+      queues_.size(Place::probation) <= probation_length() && queues_.size(Place::main) > 0;
+  Page page = queues_.oldest(from_main ? Place::main : Place::probation);
+  for (int passes = 0; queues_.note_on(page) > 0 && passes < kMostPassesPerVictim; ++passes) {
+    queues_.move(page, Place::main, queues_.note_on(page) - 1);
+    page = queues_.oldest(Place::main);
   }
+  ghosts_.add(page, from_main, resident());
+  return page;
 }
 
 }  // namespace farfence::host

@@ -7,8 +7,6 @@
 
 namespace farfence::host {
 
-inline constexpr uint32_t kDenseBlockPages = 64;
-
 // Which resident page leaves next, judged from misses alone.
 //
 // New pages pass through a short probation. One that misses again while it is a ghost joins the main queue,
@@ -20,14 +18,11 @@ class Replacement {
 
   // `missed` if a thread waited for it from a donor.
   void admit(Page page, bool missed);
-  void mark_as_queries(Page page, bool during_housekeeping);
   void admit_unread(Page page, bool for_scan);
   // If the page is unread, it joins the main queue once its stream has ended.
   void keep_after_stream(Page page);
   // These pages are being read in order, or are about to be. Returns how many of them are yet to come.
   uint64_t expect(PageRange pages, bool for_scan);
-  // As for a scan. Such pages are spent together with their neighbours, since dirty ones leave by the run.
-  void expect_in_block(PageRange pages);
   [[nodiscard]] bool is_expected(Page page) const;
   void admit_expected(Page page);
   // Whether the page is away, and left as one that a scan had passed.
@@ -44,7 +39,7 @@ class Replacement {
     Page page;
     bool spent;
   };
-  std::optional<Victim> choose_victim(bool for_housekeeping);
+  std::optional<Victim> choose_victim();
   // Takes out a page drawn evenly from all that are not unread.
   std::optional<Page> choose_at_random(bool including_spent);
   std::optional<Page> choose_oldest_spent();
@@ -62,16 +57,14 @@ class Replacement {
   [[nodiscard]] bool skips_probation() const;
   [[nodiscard]] uint64_t reusable() const;
   void put_on_probation(Page page, bool missed);
-  void mark_block_spent(Page page);
   void notice_scout(Page page);
   Page evict_spent();
-  Page evict_reusable(bool for_housekeeping);
+  Page evict_reusable();
 
   PageQueues& queues_;
   Dice& dice_;
   Ghosts ghosts_;
   std::optional<Scout> scout_;
-  uint64_t shelter_ = 0;
   int64_t loops_ = 0;        // Scouts that have come back, one after another.
   int64_t loop_credit_ = 0;  // Lets a loop displace other pages, for as long as none of them is missed.
 };

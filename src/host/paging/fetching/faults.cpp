@@ -85,8 +85,6 @@ void Faults::study(const PageEvent& event) {
   if (event.kind == Kind::mapped) return loader_.enter_arrival(event);
   if (event.kind == Kind::missed) loader_.enter_miss(event);
   if (event.studied) return;
-  if (event.kind == Kind::missed && context_.run.latency_class)
-    context_.policy.note_site(event.page, event.site, event.time);
   const Fault fault{.page = event.page, .write = event.write};
   const Absence absence = event.kind == Kind::missed    ? Absence::remote
                           : event.kind == Kind::touched ? Absence::fresh

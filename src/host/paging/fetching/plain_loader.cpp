@@ -23,14 +23,12 @@ bool PlainLoader::demand(const Fault& fault, const Terms& terms, Errands& errand
   const Page page = fault.page;
   const PageWord word{.awaited = true, .write = fault.write};
   if (!context_.table.occupy(page, word, terms.most_held)) return false;
-  PageEvent event{
-      .time = now,
-      .unread = fault.nudged ? fault.unread : Duration{},
-      .earlier = fault.unread + fault.kept_until(now),
-      .page = page,
-      .site = static_cast<uint16_t>(scramble(fault.instruction != 0 ? fault.instruction : fault.thread)),
-      .write = fault.write,
-      .studied = terms.studied};
+  PageEvent event{.time = now,
+                  .unread = fault.nudged ? fault.unread : Duration{},
+                  .earlier = fault.unread + fault.kept_until(now),
+                  .page = page,
+                  .write = fault.write,
+                  .studied = terms.studied};
   // Not sooner: until now the page could have come, been written and left again.
   if (context_.table.version(page) == 0) {
     event.kind = PageEvent::Kind::touched;
