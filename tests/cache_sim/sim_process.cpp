@@ -49,10 +49,10 @@ void SimProcess::discard(PageRange pages) {
   }
 }
 
-Duration SimProcess::touch(Page page, Instant now) {
+Duration SimProcess::touch(Page page, Instant now, Access access) {
   if (!touched_[page]) ++usage_.written;
   touched_[page] = true;
-  return is_resident(page) ? Duration() : fault(page, now);
+  return is_resident(page) ? Duration() : fault(page, now, access);
 }
 
 void SimProcess::tend(Instant now) {
@@ -62,11 +62,11 @@ void SimProcess::tend(Instant now) {
   account().report(usage_);
 }
 
-Duration SimProcess::fault(Page page, Instant now) {
+Duration SimProcess::fault(Page page, Instant now, Access access) {
   const bool fresh = states_[page] == State::fresh;
   ahead_.clear();
-  membership_.policy->on_absent(page, fresh ? host::Absence::fresh : host::Absence::remote, fresh, now,
-                                ahead_);
+  membership_.policy->on_absent(page, fresh ? host::Absence::fresh : host::Absence::remote,
+                                fresh || access == Access::write, now, ahead_);
   FARFENCE_CHECK(free_frames() > 0);
   load(page, fresh ? host::Arrival::fresh : host::Arrival::demanded);
   if (!fresh) {

@@ -7,6 +7,8 @@
 
 namespace farfence::cache_sim {
 
+enum class Access : uint8_t { read, write };  // A first touch is always a write.
+
 // A process and its pager, page by page, around the shipped frame account and page policy.
 //
 // It models what the policy can feel: batched eviction, read-ahead that does not fit, and the time that
@@ -17,7 +19,7 @@ class SimProcess {
   [[nodiscard]] SimProcess fork(host::CacheRun& run, Instant now) const;
 
   // Returns the time that the touch waited.
-  Duration touch(Page page, Instant now);
+  Duration touch(Page page, Instant now, Access access = Access::read);
   // As munmap does.
   void discard(PageRange pages);
   // What the pager does when it is woken or a tick has passed. A stopped process does none of it.
@@ -37,7 +39,7 @@ class SimProcess {
   SimProcess(host::CacheRun& run, const std::vector<State>& inherited, Instant now);
 
   static std::vector<State> first_resident(uint32_t pages, uint32_t resident);
-  Duration fault(Page page, Instant now);
+  Duration fault(Page page, Instant now, Access access);
   void load(Page page, host::Arrival arrival);
   void evict(Page page);
   void warm();

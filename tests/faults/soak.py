@@ -63,6 +63,7 @@ def start_recorders(rig):
                      wait="move"),
         rig.recorder("looking", host=1, plain=True, roles="rvx", size=4 * MiB, limit=2 * MiB, run_class="latency",
                      commit="touch", look_ahead=True),
+        rig.recorder("littering", host=0, plain=True, roles="lf", size=24 * MiB, limit=10 * MiB, run_class="latency"),
         allocating,
         rig.recorder("steady", host=1, roles="rws", size=16 * MiB, reserve=2 * MiB),
         rig.recorder("sealing", host=1, plain=True, roles="mmx", size=MiB, limit=3 * MiB),

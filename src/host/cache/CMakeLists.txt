@@ -19,6 +19,7 @@ add_library(farfence_cache STATIC
   ledger/plan.cpp
   ledger/shared_queue.cpp
   policy/alignment.cpp
+  policy/dense_blocks.cpp
   policy/first_touches.cpp
   policy/ghosts.cpp
   policy/page_queues.cpp

@@ -140,6 +140,11 @@ void Worker::step() {
   if (role_ == Role::heaper) return change_heap();
   if (role_ == Role::hinter) return access_prefetched();
   if (role_ == Role::scanner) return access(steps_++ % pages, true);
+  if (role_ == Role::litterer) {
+    const uint64_t step = steps_++;
+    const uint64_t place = step * ((2 * step) + 1) % 64;  // Each comes once in 64 steps.
+    return access(((step / 64 * 64) + place) % pages, true);
+  }
   if (role_ == Role::borrower) return access(dice_.below(pages), dice_.chance(0.02));
   access(dice_.below(dice_.chance(0.5) ? pages : pages / 16), role_ != Role::reader && dice_.chance(0.5));
 }

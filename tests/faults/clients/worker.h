@@ -17,6 +17,7 @@ enum class Role : char {
   borrower = 'b',   // Nearly all of its accesses make their page dirty and leave it as it was.
   writer = 'w',     // Half of its accesses write.
   scanner = 's',    // Writes every page in order.
+  litterer = 'l',   // Writes every page, a block at a time, and each block in no order.
   allocator = 'a',  // A writer that also allocates, discards and frees.
   forker = 'f',     // A writer that also forks. The child reads and writes while its parent goes on.
   purger = 'p',     // In a patch of its own, also discards and protects a few pages at a time.

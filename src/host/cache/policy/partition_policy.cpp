@@ -27,6 +27,10 @@ void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant 
       return;
     }
   }
+  if (blocks_.has_fetched_around(page)) {
+    follow_blocks(page, absence, ahead);
+    return limit_unread();
+  }
   Stream* stream = runs_.awaits(page, now) ? nullptr : streams_.follow(page, absence, now);
   const uint64_t budget = read_ahead_budget();
   RunReader::Outcome run;
@@ -59,16 +63,29 @@ void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant 
     ahead.ranges.push_back({page - page % kFetchedTogether, kFetchedTogether});
     ahead.stored_only = true;
   }
-  const uint64_t most_unread =
-      std::min(streams_.most_unread() + runs_.most_unread(now), account_.target() * 2 / 3);
-  replacement_.limit_unread(most_unread);
-  tally_.leave_unjudged(most_unread);
+  if (write && stream == nullptr && run.finding != Finding::scan && account_.is_service())
+    follow_blocks(page, absence, ahead);
+  limit_unread();
 
   if (absence != Absence::remote || run.finding == Finding::scan || (stream != nullptr && stream->is_scan()))
     return;
   count_in_trial(page, ahead);
   if (queues_.place_of(page) != Place::probed) gauge_.count_miss();
   if (queues_.set_watched(page, false)) gauge_.on_return(page, now);
+}
+
+// The gauge hears only of the frames that this takes. As misses, garbage would bend the curve, and as a scan
+// it would hide that the process is a service.
+void PartitionPolicy::follow_blocks(Page page, Absence absence, ReadAhead& ahead) {
+  if (const uint64_t pages = blocks_.on_absent(page, absence, account_.target(), ahead); pages != 0)
+    gauge_.note_need(replacement_.resident() + pages);
+}
+
+void PartitionPolicy::limit_unread() {
+  const uint64_t most = std::min(streams_.most_unread() + runs_.most_unread(now_) + blocks_.most_unread(),
+                                 account_.target() * 2 / 3);
+  replacement_.limit_unread(most);
+  tally_.leave_unjudged(most);
 }
 
 // The trial has its answer, that the process is no scan, and need cost it nothing more.
@@ -101,6 +118,7 @@ void PartitionPolicy::admit(Page page, Arrival arrival) {
   stop_watching(page);
   trial_.erase(page);
   if (arrival == Arrival::ahead) tally_.count_fetched();
+  blocks_.note_arrival(page);
   if (!fence_) {
     queues_.move(page, Place::main);
   } else if (replacement_.is_expected(page)) {
@@ -124,6 +142,7 @@ std::optional<Page> PartitionPolicy::choose_victim() {
   frames_scarce_until_ = now_ + kScarcityMemory;
   const auto victim = replacement_.choose_victim();
   if (!victim) return std::nullopt;
+  blocks_.note_eviction();
   if ((!victim->spent || gauge_.values_spent_pages()) &&
       dice_.below(replacement_.resident()) < Gauge::kVictimsWatchedPerPass) {
     queues_.set_watched(victim->page, true);

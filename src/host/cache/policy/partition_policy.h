@@ -5,6 +5,7 @@
 #include "host/cache/curve/gauge.h"
 #include "host/cache/frame_account.h"
 #include "host/cache/page_policy.h"
+#include "host/cache/policy/dense_blocks.h"
 #include "host/cache/policy/first_touches.h"
 #include "host/cache/policy/replacement.h"
 #include "host/cache/policy/run_reader.h"
@@ -39,6 +40,8 @@ class PartitionPolicy final : public PagePolicy {
 
  private:
   [[nodiscard]] uint64_t read_ahead_budget() const;
+  void follow_blocks(Page page, Absence absence, ReadAhead& ahead);
+  void limit_unread();
   void drop_behind(Stream& stream, Absence absence);
   void count_in_trial(Page page, ReadAhead& ahead);
   void stop_watching(Page page);
@@ -56,6 +59,7 @@ class PartitionPolicy final : public PagePolicy {
   Tally tally_;
   Streams streams_{queues_, tally_};
   RunReader runs_{queues_, replacement_, is_stored_, dice_, tally_};
+  DenseBlocks blocks_{queues_, replacement_, is_stored_, dice_, tally_};
   absl::btree_set<Page> trial_;  // The pages of a trial that are still out.
   uint64_t trial_misses_ = 0;
   Instant last_trial_page_;

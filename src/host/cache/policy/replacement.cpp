@@ -18,9 +18,11 @@ constexpr int64_t kDebitPerMiss = 64;
 constexpr uint8_t kWasSpent = 1;
 constexpr uint8_t kExpected = 2;
 constexpr uint8_t kExpectedByScan = 3;
+constexpr uint8_t kExpectedInBlock = 4;
 // The notes on an unread one.
 constexpr uint8_t kForScan = 1;
 constexpr uint8_t kToKeep = 2;
+constexpr uint8_t kInBlock = 3;
 
 }  // namespace
 
@@ -64,11 +66,27 @@ uint64_t Replacement::expect(PageRange pages, bool for_scan) {
   return to_come;
 }
 
+void Replacement::expect_block(Page first) {
+  for (Page page = first; page != first + kDenseBlockPages; ++page) {
+    const Place place = queues_.place_of(page);
+    if (place == Place::away || place == Place::ghost) {
+      queues_.move(page, Place::away, kExpectedInBlock);
+    } else if (place != Place::probed && place != Place::main) {
+      queues_.move(page, Place::unread, kInBlock);
+    }
+  }
+}
+
 bool Replacement::is_expected(Page page) const {
   return queues_.place_of(page) == Place::away && queues_.note_on(page) >= kExpected;
 }
 
-void Replacement::admit_expected(Page page) { admit_unread(page, queues_.note_on(page) == kExpectedByScan); }
+void Replacement::admit_expected(Page page) {
+  if (queues_.note_on(page) != kExpectedInBlock)
+    return admit_unread(page, queues_.note_on(page) == kExpectedByScan);
+  notice_scout(page);
+  queues_.move(page, Place::unread, kInBlock);
+}
 
 bool Replacement::was_spent(Page page) const {
   return queues_.place_of(page) == Place::away && queues_.note_on(page) == kWasSpent;
@@ -98,6 +116,8 @@ void Replacement::limit_unread(uint64_t most) {
       queues_.move(page, Place::main);
     } else if (queues_.note_on(page) == kForScan) {
       mark_spent(page);
+    } else if (queues_.note_on(page) == kInBlock) {
+      mark_block_spent(page);
     } else {
       put_on_probation(page, false);
     }
@@ -157,6 +177,13 @@ void Replacement::put_on_probation(Page page, bool missed) {
   queues_.move(oldest, Place::main,
                lives_for(static_cast<double>(resident()) / static_cast<double>(reusable())));
   queues_.shuffle_newest(Place::main, dice_);
+}
+
+void Replacement::mark_block_spent(Page page) {
+  const Page first = page - (page % kDenseBlockPages);
+  for (Page other = first; other != first + kDenseBlockPages; ++other) {
+    if (queues_.note_on(other) == kInBlock) mark_spent(other);
+  }
 }
 
 void Replacement::notice_scout(Page page) {

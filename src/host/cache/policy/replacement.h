@@ -7,6 +7,8 @@
 
 namespace farfence::host {
 
+inline constexpr uint32_t kDenseBlockPages = 64;
+
 // Which resident page leaves next, judged from misses alone.
 //
 // New pages pass through a short probation. One that misses again while it is a ghost joins the main queue,
@@ -23,6 +25,8 @@ class Replacement {
   void keep_after_stream(Page page);
   // These pages are being read in order, or are about to be. Returns how many of them are yet to come.
   uint64_t expect(PageRange pages, bool for_scan);
+  // As for a scan, but in no order. They are spent together, since dirty pages leave cheaply only in runs.
+  void expect_block(Page first);
   [[nodiscard]] bool is_expected(Page page) const;
   void admit_expected(Page page);
   // Whether the page is away, and left as one that a scan had passed.
@@ -57,6 +61,7 @@ class Replacement {
   [[nodiscard]] bool skips_probation() const;
   [[nodiscard]] uint64_t reusable() const;
   void put_on_probation(Page page, bool missed);
+  void mark_block_spent(Page page);
   void notice_scout(Page page);
   Page evict_spent();
   Page evict_reusable();
