@@ -32,6 +32,11 @@ These are from ten cores of a guest whose other cores were busy, with simulated 
 | Before, under `perf` | 208, 161, 159, 182, 182 |
 | With the limit on counters, the lazy outbox and no `readlink` | 59, 51, 71, 69, 72 |
 
+| The same, the builds alternating three times | Kill, ms | In order, ms |
+|---|--:|--:|
+| Before | 214, 77, 98 | 116, 224, 134 |
+| After | 53, 64, 59 | 46, 82, 74 |
+
 | 24 such services | Longest access, ms |
 |---|--:|
 | With a cold heap | 39, 34, 36, 24, 31, 33 |
