@@ -50,6 +50,15 @@ void rewrite_during_a_pause(World& world) {
   finish();
   parent.flush_and_fork(kExtents);
   finish();
+  // A child begins with work of its own. Any new room that it asked for during the pause would be one too
+  // many.
+  const auto& relatives = world.hosts.front().state().processes;
+  const auto is_at_work = [](const auto& relative) {
+    return !relative->has_exited && !relative->program->idle();
+  };
+  for (const Instant start = stage.now(); std::ranges::any_of(relatives, is_at_work);
+       stage.schedule.run_for(50ms))
+    require(stage.now() - start < 30s, "progress: a child does not finish its work");
   stage.pick(world.donors).paused_until = stage.now() + stage.between(1, 120) * 100ms;
   parent.touch_everything(/*write=*/true);
   finish();
