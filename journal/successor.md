@@ -93,4 +93,4 @@ Tests that freeze, trace or wrap the daemon use `no-successor`. The simulator re
 - **New processes, children of `fork` and status wait for the whole rebuild.** So do the writes of a parent that is forking. A memory call waits only for its own process's.
 - **Ranges.** Extents are still granted, cloned, freed and entered one at a time, and an unwritten one still has its table.
 - **[A backup that is written over the state](bugs/program-younger-than-the-state-waits.md)** still costs the younger programs. Open descriptors would not help: the bytes are written into those same files.
-- A process that is stuck in the kernel is tested only without a successor, and the unit's `reload` only by a test in a guest that has not been run.
+- A process that is stuck in the kernel is tested only without a successor. The test of the units under systemd, with `reload` and a kill, has since passed once in an emulated guest.
