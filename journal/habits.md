@@ -41,7 +41,7 @@ We set out to let a process hold frames, use them alone, and report afterwards. 
 | Zero unmapped pages, and use them again | A pipe or a device may still hold them ([spared-pages.md](spared-pages.md)) |
 
 What was built keeps one rule instead: a page that can be written has its frame in the daemon's table first. So the quota, the cgroup's account, commitment and restart needed no second set of books.
-The price is `sparse`, where each isolated page is still a trip.
+The price is `sparse`, where each isolated page is still a trip. [A later entry](first-writes-without-a-trip.md) measures the bounds, and has figures for the other allocators.
 
 ## Zeros
 
