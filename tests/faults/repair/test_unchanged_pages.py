@@ -23,8 +23,10 @@ def pages_sent(rig, actor, *scripts):
 
 def test_without_it_donors_cannot_tell_whether_a_write_changed_anything(rig):
     actor = start_with_all_stored(rig)
-    actor.do("restate", FLUSH)
-    wait_until(lambda: rig.counter("pages_written") >= 2 * PAGES, PATIENCE)
+    for _ in range(3):
+        before = rig.counter("pages_written")
+        actor.do("restate", FLUSH)
+        wait_until(lambda: rig.counter("pages_written") - before >= PAGES, PATIENCE)
 
 
 @pytest.mark.parametrize("terms", [{}, {"compress": True, "copies": 3}], ids=["plain", "compressed_thrice"])

@@ -72,7 +72,7 @@ TEST_F(ABusyProcess, KeepsNoDirtyPageForLongThoughNoOtherJoinsIt) {
 TEST_F(ABusyProcess, LeavesToThePolicyAGatheredPageThatIsDiscardedAndWrittenAgain) {
   int turn = 0;
   after_each_ = [&] {
-    if (++turn % 700 != 0) return;
+    if (++turn % 50 != 0) return;
     for (Page page = 0; page < first_page_of(kExtents); ++page) {
       if (context_.table.state(page) != PageState::dirty) continue;
       context_.policy.forget(page);
