@@ -66,6 +66,7 @@ The ranges of the first four rows are one job and one service. "Lift protection 
 - **The cgroup's account** counts a child's copies by its faults. Unseen ones take memory while it still keeps room for them, which is safe but wasteful. So pages are lifted only while the cgroup has that much to spare.
 - **A fork by such a child** would leave lifted pages that nobody pays for: they are shared with its parent, so they cannot be examined, and would give up their frames and stay. So they are first protected again, if they are still shared.
 - A new daemon does not know which pages were lifted. If the child forks after a restart, those that it has not written stay beside the cache for as long as its parent maps them. No data is at risk.
+  That is a step back: in one trial 1,512 of 1,536 pages stayed, where 61 did before. A new daemon could count every unprotected page of a child that has never forked as lifted, but that was not built.
 - The first 512 copies are still trips, since a child gets its frames only then, or after 100 ms.
 
 ## Reads under `--commit touch`
