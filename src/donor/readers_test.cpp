@@ -8,6 +8,7 @@
 #include <map>
 
 #include "donor/backlog.h"
+#include "donor/stall_share.h"
 #include "donor/thread_count.h"
 #include "net/test_cluster.h"
 #include "net/waiter.h"
@@ -229,6 +230,20 @@ TEST(ThreadCount, TheLastCoresAreTakenOnlyWhenTheOthersAreNearlyFull) {
 }
 
 TEST_F(Counting, AThreadThatLacksACoreCallsForNoMore) { EXPECT_EQ(run(1000, 1s, 1ms), 0); }
+
+TEST(StallShare, IsLargeSoonAfterStallsBecomeFrequentAndNotForLongAfterThem) {
+  StallShare share;
+  Instant now{1h};
+  const auto stall = [&](Duration length, Duration every, int times) {
+    for (int time = 0; time < times; ++time) share.add(length, now += every);
+    return share.large_until() > now;
+  };
+  EXPECT_FALSE(stall(1ms, 50ms, 1000));
+  EXPECT_FALSE(stall(1s, 2s, 10));
+  EXPECT_TRUE(stall(4ms, 40ms, 3));
+  EXPECT_TRUE(stall(4ms, 40ms, 1000));
+  EXPECT_LE(share.large_until(), now + 500ms);
+}
 
 }  // namespace
 }  // namespace farfence::donor

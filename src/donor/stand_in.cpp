@@ -12,7 +12,6 @@ constexpr Duration kLookEvery = 200us;
 constexpr Duration kLongestStep = 60us;  // A read of 15 pages takes half of this.
 constexpr Duration kSpinAfterRead = 1ms;
 constexpr Duration kStall = 500us;
-constexpr Duration kNeededAfterStall = 500ms;
 
 }  // namespace
 
@@ -33,9 +32,12 @@ void StandIn::call_if_needed() try {
 
 bool StandIn::note_step(size_t index, Instant now) {
   Reader& reader = readers_[index];
-  const bool had_stalled = reader.has_stopped_for(kStall, now);
+  const Instant before = reader.seen_at.load(std::memory_order_relaxed);
   reader.seen_at.store(now, std::memory_order_relaxed);
-  return had_stalled && needed_until_.exchange(now + kNeededAfterStall) <= now;
+  if (before >= now - kStall) return false;
+  reader.stalls.add(now - before, now);
+  const Instant until = reader.stalls.large_until();
+  return until > std::max(now, needed_until_.load()) && needed_until_.exchange(until) <= now;
 }
 
 void StandIn::work() {

@@ -1,6 +1,7 @@
 // A reader that loses its core, to another thread or to the hypervisor, may not get it back for milliseconds.
-// So one more thread wakes now and then, and answers the reads of any reader that has stopped. That slows
-// every read a little, so it does so only while readers keep losing their cores. See journal/lost-cores.md.
+// So one more thread wakes now and then, and answers the reads of any reader that has stopped. That costs
+// a busy donor up to a tenth of its rate, so it does so only while some reader loses much of its time. See
+// journal/lost-cores.md.
 #pragma once
 
 #include <functional>
@@ -9,6 +10,7 @@
 
 #include "donor/crowding.h"
 #include "donor/event.h"
+#include "donor/stall_share.h"
 #include "net/listener.h"
 
 namespace farfence::donor {
@@ -37,6 +39,7 @@ class StandIn {
     }
 
     std::atomic<Instant> seen_at = kNever;  // While it sleeps.
+    StallShare stalls;
   };
 
   void work();
