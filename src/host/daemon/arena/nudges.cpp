@@ -24,6 +24,7 @@ constexpr Duration kIdleScarceCounter = 100ms;  // One of the few that a CPU quo
 // since another service's query is soon over: see journal/threads-without-a-core.md.
 constexpr Duration kLateAfter = 250us;
 constexpr uint64_t kFaultsInAdvance = 12;  // Each costs a thread that gets no answer 250 us.
+constexpr Duration kLongSilence = 100ms;
 constexpr Duration kAfterFailure = 10s;
 // A nudge for a local fault is all loss, and as large as the gain on a far one.
 constexpr int kMostCredit = 16;
@@ -230,7 +231,9 @@ void Nudges::mute_all() {
 void Nudges::unmute(Seat& seat, Instant now) {
   Counter& counter = seat.counter;
   ask_for_review(now);
-  if (!counter.muted || now < counter.muted_until || !affordable_ || is_real_time(counter.outer_tid)) return;
+  // The kernel may have stopped it at its limit, just as that was raised.
+  const bool may_be_off = counter.muted || now - counter.last_fault > kLongSilence;
+  if (!may_be_off || now < counter.muted_until || !affordable_ || is_real_time(counter.outer_tid)) return;
   counter.muted = false;
   counter.credit = std::max(counter.credit, kMostCredit / 4);
   channel_.nudge_answer(counter.slot) = 0;
