@@ -92,7 +92,7 @@ The option gained nothing at full load. Pages fetched equal misses, so next to n
 
 ## What got slower
 
-None of these was traced, and three repeats are few.
+Three repeats are few. The read misses and the scans were [traced later](who-takes-the-core.md#what-had-got-slower).
 
 - Sixteen threads with 30% writes miss 6-16% less often a second, in all three pairs, and their miss p99 is 5-43% longer.
 - With 256 threads and writes the rate is 26-32% higher, but the miss p99 is 3-20% longer.

@@ -24,6 +24,7 @@ While readers keep stalling, one more thread wakes every 200 µs. It answers the
 Asking the other copy is not enough alone. We infer that both donors are too often without a core at once, and that second reads run out.
 
 The first stand-in looked whenever a reader was awake. On a quiet guest that took the median miss from 46 µs to 48-50. So now it looks only for 0.5 s after a reader has stalled for 0.5 ms.
+That too [proved costly](who-takes-the-core.md#what-had-got-slower), and was changed.
 
 ## The host's workers
 

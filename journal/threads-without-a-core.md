@@ -122,6 +122,7 @@ We tried `bench service java --size 64M --local 0.5` with no limit on spinning c
 - Time `--wait move` at 250 µs, quiet and busy. A kill of the daemon in mid-move has only a unit test.
 - The test that a thread never sees its own move failed once in 20 runs under load, and its message was not kept. By reading, an answer that came during the thread's nap stayed behind, so the thread could be moved outside the handler.
   It now takes that answer. One that comes later still can stay. The cure is for the thread to record when it last left the handler, and for the daemon to compare that with the fault's time.
+  That [has since been done](who-takes-the-core.md#two-tests-that-had-failed-once).
 - Repeat the JVM's pair on an idle guest, beside memcached and sixteen writers, and try Go.
 - Two services on one core each spin while the other could run. Yielding only to each other was not tried.
 - A nudged miss takes about 45 µs at best here, and one query in a hundred has five or six. So twice native needs fewer waits in a row, as from [looking ahead](../docs/look-ahead.md), and not only a core.
