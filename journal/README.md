@@ -109,6 +109,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [runtimes](runtimes.md) | What language runtimes and servers needed |
 | [library-contract](library-contract.md) | The library has an allocator's contract |
 | [counting-waits](counting-waits.md) | Every wait is counted by kind, and how far `explain`'s slowdown is from the clock |
+| [first-writes-without-a-trip](first-writes-without-a-trip.md) | Why isolated first touches stay trips, a child's unseen copies, and zeros without room |
 | [habits](habits.md) | Zeros, brief mappings, lazy frees, sealing and sparse touches in memory that fits |
 | [overheads](overheads.md) | A process discards resident pages by itself |
 | [resident-programs](resident-programs.md) | Heaps open ahead, and resident pages move in `mremap` |
