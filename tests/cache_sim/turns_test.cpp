@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "bench/quotas/experiment.h"
+#include "host/cache/control/controller.h"
 #include "sim_host.h"
 
 namespace farfence::cache_sim {

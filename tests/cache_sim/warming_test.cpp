@@ -50,7 +50,7 @@ TEST(Warming, BeginsWithThePagesThatWereMissed) {
     process.tend(now);
   }
   EXPECT_TRUE((*run)->explain().at("warm"));
-  EXPECT_NEAR(process.held(), (12 << 20) / kPageBytes, 128);
+  EXPECT_NEAR(process.held(), 12.0 * (1 << 20) / kPageBytes, 128);
   int resident = 0;
   for (Page page = 0; page < kPages; page += kStride) resident += process.is_resident(page) ? 1 : 0;
   EXPECT_GT(resident, kPages / kStride * 95 / 100);

@@ -14,6 +14,7 @@ constexpr Duration kWindow = 10s;
 
 Findings judge(const Trace& trace, Duration length, size_t index, const Program& service) {
   const auto windows = static_cast<int>(length / kWindow);
+  const int first_half = windows / 2;
   double over = 0;
   double worst = 0;
   double frames = 0;  // Summed over the second half.
@@ -22,13 +23,13 @@ Findings judge(const Trace& trace, Duration length, size_t index, const Program&
     const double slowdown = window.slowdown(index, service);
     over += slowdown > service.slowdown ? 1 : 0;
     worst = std::max(worst, slowdown);
-    if (i >= windows / 2) frames += static_cast<double>(window.last(index).quota);
+    if (i >= first_half) frames += static_cast<double>(window.last(index).quota);
   }
-  const Trace second_half = trace.between(windows / 2 * kWindow, windows * kWindow);
+  const Trace second_half = trace.between(first_half * kWindow, windows * kWindow);
   return {{fmt::format("{}: windows over {}, %", service.name, service.slowdown), 100 * over / windows, 5},
           {"  the worst window", worst},
           {"  the second half: slowdown", second_half.slowdown(index, service), service.slowdown},
-          {"  and memory saved, %", 100 - 100 * frames / (windows - windows / 2) / service.pages}};
+          {"  and memory saved, %", 100 - 100 * frames / (windows - first_half) / service.pages}};
 }
 
 }  // namespace
