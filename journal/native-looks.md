@@ -88,6 +88,12 @@ So the page at the stack pointer is read directly. That is the one load whose sa
 The library cannot read a filter that it has inherited. So the launcher tries the calls, as it does those of paging, and notes in a variable how many filters it has tried.
 `farfence-runc` mounts the host's Zydis, which needs only glibc 2.14, beside the library. podman's own profile refuses `move_pages` by name, and an added rule does not outweigh that.
 
+## Checks
+
+Every behaviour case ran once with looks, and only the listed bugs failed. A JVM with two querying threads survived 101 runs of about 2 s, under three collectors, with some 700 looks in each and every answer checked.
+Somebody else ran programs that keep data in the stack pointer, unmap coroutines' stacks, fork, and forbid executable memory beside looking threads. None was harmed. A signal was delayed by up to 7.8 ms, against 1.3 without looks, in one loaded run.
+The fuzzer was not run on the native code, and looks were not tried in a full memory cgroup.
+
 ## A test that needed a quiet machine
 
 The fault test of looks waited in vain at a load of 150, since an overloaded host polls for nobody. Its daemon is now shown an idle machine, as in the other tests of spinning.
