@@ -142,6 +142,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [restarts-by-labels](restarts-by-labels.md) | A restarted donor's copies count again by their labels |
 | [making-room](making-room.md) | A copy that finds no place asks for room, and every host makes it |
 | [repair-pace](repair-pace.md) | Repair's pace, and services' tail as a donor dies |
+| [repair-at-links-pace](repair-at-links-pace.md) | Repair takes what services leave, and no two donors share much |
 | [members](members.md) | Nodes keep the fleet's members on disk, and commands merge their lists |
 | [reading-back](reading-back.md) | The host reads a copy that rests on another's word before it frees a third |
 | [fresh-proof](fresh-proof.md), [leads-about-proof](leads-about-proof.md) | A free or a loss needs fresh proof |
@@ -177,6 +178,8 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [key-rotation](key-rotation.md) | One cluster key in common is enough, and removing one ends its sessions |
 | [link-rate](link-rate.md) | Nodes find their link's rate from delay |
 | [own-load](own-load.md) | Each process has a window, so that our own traffic does not delay heartbeats |
+| [no-hot-donor](no-hot-donor.md) | Reads lean towards the less busy donor, which may use all its cores |
+| [false-alarms](false-alarms.md) | What is left of overload that is taken for failure |
 | [donor-windows](donor-windows.md) | A host's processes share one window and one delay for each donor |
 | [second-reads](second-reads.md) | A slow read is asked of the other copy at once, and writes soon go around a dead donor |
 | [two-classes](two-classes.md) | Services' packets are marked, and nodes see whether that works |
@@ -235,7 +238,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [quota-figures](quota-figures.md) | The controller's figures |
 | [scale](scale.md), [scale-runs](scale-runs.md) | The fleet model, and the runs at scale |
 | [fleet-model](fleet-model.md) | The model at the real load, and the faults that it found |
-| [status-cost](status-cost.md) | A few heartbeats for each host's status |
+| [status-cost](status-cost.md) | Status and metrics cost in proportion to hosts plus donors |
 | [separate-machines-0.6](separate-machines-0.6.md) | Deaths and restarts on separate machines, beside a scan of 100 GiB |
 | [where-the-time-goes](where-the-time-goes.md) | The main job on 300 hosts and 40 donors, against what the links allow |
 | [snapshots-and-restarts](snapshots-and-restarts.md) | Snapshots, large hosts and rolling restarts |

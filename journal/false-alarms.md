@@ -50,3 +50,7 @@ The model's pages have no versions, so it leaves out those few pages.
 | The full allowance for any donor that often hesitates | Not built. On a busy machine every write would then wait 0.46 s at a death |
 
 **Not shown.** The run on separate machines was not repeated.
+
+## A checker's false alarm
+
+The simulator's seed 4000000007 once ended with "a donor is not taken back". That donor had restarted four times, so it was distrusted for twice its last life of 25 s, as the manual says, and the checker allowed 30 s. It now waits that out, for that ailment only.

@@ -15,3 +15,35 @@ The command also searched each host's list once for each donor, and now reads it
 The replies still have a row for each host and donor together, and `--json` prints 3 MB there. Hosts could leave out the rows that show nothing wrong.
 
 **Since then.** The sample [let status count a dropped page](bugs/status-counts-a-dropped-page.md). Only commands that say nothing of copies still use it.
+
+## Hosts plus donors
+
+Each host listed every donor twice, and each donor every host twice. For 3,000 hosts and 400 donors that is about 1 GB. A survey also had two or three rounds, and each waited 1.5 s for its own silent nodes.
+
+| Option | Verdict |
+|---|---|
+| Nodes leave out good rows, and the command fills them in again | Not built. The command would still hold 1.2 million rows |
+| Donors list only the hosts that have copies there | Not built. That is still a quarter of the rows |
+| **Nodes leave out good rows, and give a digest of whom they know.** One node of each digest is asked for all | Chosen. A node that differs is what is wrong, and costs one whole status |
+
+Donors are asked again about the hosts that turn out silent. A host adds up its unnamed runs for the metrics itself. It hears afresh the donors that hold its copies, and eight others, so [a dropped page](bugs/status-counts-a-dropped-page.md) still shows at once.
+A node still makes its whole status first, and then abridges it. That keeps the rule in one pure function, and a node's work is in proportion to hosts plus donors.
+
+With a scratch switch that gave `status --json` the brief verdict, the 108 tests of reports, operators and the exporter passed. `canvass_test.cpp` compares the two kinds.
+
+**A wrong guess.** Smaller replies were not enough. At 3,400 nodes the command collapsed, and called nearly all of them silent: it began a node every 100 µs whatever had been answered, repeated after 2 ms, and searched all routes for each step of a handshake.
+It now has at most 64 new requests out on each of four ports, repeats after 20 ms, and finds a route by its token.
+
+`tests/scale/many_statuses` serves made-up statuses of the real size from one process. Each of these is a single run on an overloaded guest, whose few cores the nodes and the command shared.
+
+| | Before | After |
+|---|--:|--:|
+| 300 hosts and 40 donors, of which two hosts and a seed are dead: `status`; `metrics` | 5.0 s; 5.4 s, and 19 MB | 2.0 s and 1.9 MB; 2.6 s and 2.9 MB |
+| 3,000 and 400, on ten cores, with one port: the same | | 3.6-4.2 s and 18 MB; 4.2-5.2 s and 9 MB |
+
+**So 2 s is missed at that size.** With four ports it has had no clean run. Whenever the made-up nodes lacked cores, as while they made their first replies, hundreds of them were called silent, and the command took 5-37 s.
+We did not trace whether the nodes starved, or the command's repeats, which have no limit, kept them from recovering.
+
+**Not built.** An idle fleet's traffic still grows as hosts times donors: a heartbeat for each pair every 6 s, which at this size is 500 a second for each donor and 67 for each host.
+Those carry each host's counts, and a donor drops the count of a host that has been silent for 10 s and has no copy there. Room is promised by those sums, so fewer heartbeats need donors to pass the counts on.
+`status --json` without `--brief`, `ok-to-stop`, `drain`, `resize`, `forget` and `at-risk` still get every row.

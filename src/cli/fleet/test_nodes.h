@@ -73,6 +73,8 @@ class TestNodes {
     const std::lock_guard lock(node.mutex);
     auto& [reply, bytes] = node.replies[request];
     if (reply.is_null()) {
+      // Thousands at once would keep the others from answering at all.
+      const std::lock_guard turn(making_[index % making_.size()]);
       reply = index < hosts_ ? host_status() : donor_status(index);
       reply.update({{"name", node.name}, {"identity", node.identity}, {"release", kRelease}, {"pid", index}});
       change(reply);
@@ -181,6 +183,7 @@ class TestNodes {
   size_t hosts_;
   size_t donors_;
   size_t processes_;
+  std::array<std::mutex, 4> making_;
   std::vector<Node> nodes_;
 };
 
