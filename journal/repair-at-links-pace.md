@@ -51,3 +51,8 @@ These were run before the last two changes, and not again after them.
 So 45 s is missed, because the last sources and targets finish alone, and the target beside scans is met only by arithmetic that flattered the old code by a quarter. On slow links the worst second is 1.27 times steady.
 
 **Larger fleets.** 1,000 hosts and 133 donors repaired a death in the model, with four small processes and 200 misses a second on each host. That took 168 s to run. 3,000 and 400 gave no first figure in 230 s.
+
+**On real daemons.** `bench full-host --duration 2s --no-floor --only alone,killed`, on a quiet AMD guest of 32 cores over the simulated link, with only these changes and those to windows and reads. Three of six runs were lost to a time limit.
+The access p99 was 68-69 µs before (two runs) and 67 after (one), and as a donor died 86-90 and 88. A real repair was not timed against the old code.
+
+`one_machine.py calm` with 300 real hosts and 40 donors did not finish within its minute there, with either build, so **that fleet is not shown.** With 60 and 12, no donor was called late or silent, a death was repaired in 3.9 s, and no read was wrong. A local cluster has at most 1,000 nodes.

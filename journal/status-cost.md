@@ -47,3 +47,4 @@ We did not trace whether the nodes starved, or the command's repeats, which have
 **Not built.** An idle fleet's traffic still grows as hosts times donors: a heartbeat for each pair every 6 s, which at this size is 500 a second for each donor and 67 for each host.
 Those carry each host's counts, and a donor drops the count of a host that has been silent for 10 s and has no copy there. Room is promised by those sums, so fewer heartbeats need donors to pass the counts on.
 `status --json` without `--brief`, `ok-to-stop`, `drain`, `resize`, `forget` and `at-risk` still get every row.
+On four shared cores, once the nodes had their replies ready, `status` took 0.41-0.52 s for 300 hosts and 40 donors, and 1.16-1.19 s for 1,000 and 130, and found every node. In the two runs before those, it called 20 and 700 of the 1,130 silent.
