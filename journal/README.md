@@ -55,6 +55,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [unchanged-pages](unchanged-pages.md) | A dirty page that proves unchanged is not sent, by an option that is off for what it shows donors; why changed parts are not sent alone |
 | [first-writes](first-writes.md) | What failed to make first writes cheaper; the lock's share of a write-back |
 | [gathered-pages](gathered-pages.md) | Dirty victims gather for one test; each change to eviction by itself; the roofline of writes |
+| [collectors](collectors.md) | Settings for runtimes, and blocks ahead of an allocator; a shelter for queries that gained nothing; `BGSAVE` |
 | [store-stalls](store-stalls.md) | What holds graph stores back |
 | [client-spinning](client-spinning.md) | A process spins for the daemon only while its CPU is idle |
 | [crowded-hosts](crowded-hosts.md) | Urgent threads are raised, instead of bulk ones lowered |

@@ -186,7 +186,8 @@ SMALL_SERVICE = ["--size", "16M", "--rounds", "1", "--duration", "200ms", "--see
 
 @pytest.mark.parametrize("language", ["c++", "java", "go", "node", "python"])
 def test_a_service_answers_right_through_collections_and_a_death(language):
-    values = values_of(bench("service", language, *SMALL_SERVICE, "--local", "0.6", "--only", "killed"))
+    local = "0.25" if language == "node" else "0.6"  # Most of so small a Node is its code, which is never far.
+    values = values_of(bench("service", language, *SMALL_SERVICE, "--local", local, "--only", "killed"))
     assert values["paced", "pages_read a query"] > 0 < values["killed", "longest"]
     assert (("paced", "a collection") in values) == (language != "c++")
 

@@ -94,9 +94,9 @@ RuntimeSettings for_java(const UsersOptions& options, const Surroundings& surrou
     add(settings, "-Xmx", heap / kMebibyte, "m");
 
   const uint64_t young = surroundings.share_bytes / kShareForEachYoungByte;
-  const bool has_chosen =
-      options.has_any({"-Xmn", "-XX:NewSize", "-XX:MaxNewSize", "-XX:NewRatio", "-XX:G1NewSize",
-                       "-XX:G1MaxNewSize", "-XX:MaxGCPauseMillis", "-XX:+UseZGC", "-XX:+UseShenandoahGC"});
+  const bool has_chosen = options.has_any({"-Xmn", "-XX:NewSize", "-XX:MaxNewSize", "-XX:NewRatio",
+                                           "-XX:OldSize", "-XX:G1NewSize", "-XX:G1MaxNewSize",
+                                           "-XX:MaxGCPauseMillis", "-XX:+UseZGC", "-XX:+UseShenandoahGC"});
   if (!has_chosen && young >= kLeastYoungBytes && heap > surroundings.share_bytes &&
       first_heap.value_or(heap) > 2 * young)
     add(settings, "-Xmn", young / kMebibyte, "m");

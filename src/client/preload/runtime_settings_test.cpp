@@ -38,8 +38,9 @@ TEST(RuntimeSettings, AJobIsLeftAlone) {
 }
 
 TEST(RuntimeSettings, TheUsersOwnWin) {
-  for (const char* own : {"-Xmn1g", "-XX:NewRatio=2", "-XX:MaxNewSize=1g", "-XX:MaxGCPauseMillis=5", "-Xms8m",
-                          "-XX:MaxRAMPercentage=10", "@options", "-XX:+UseZGC", "-version"}) {
+  for (const char* own :
+       {"-Xmn1g", "-XX:NewRatio=2", "-XX:OldSize=300m", "-XX:MaxNewSize=1g", "-XX:MaxGCPauseMillis=5",
+        "-Xms8m", "-XX:MaxRAMPercentage=10", "@options", "-XX:+UseZGC", "-version"}) {
     EXPECT_EQ(given_to({"java", own}), "") << own;
     for (const std::string variable : {"JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS"})
       EXPECT_EQ(given_to({"java"}, kService, {(variable + "=-Da=b '" + own + "'").c_str()}), "") << own;
