@@ -13,7 +13,7 @@ constexpr double kGrowsAbove = 0.85;
 constexpr double kLeastLeftForMisses = 0.25;  // If other waits take the rest.
 
 constexpr double kFramesPerMiss = 16;  // That it moves by, for each miss that it is short of that, or over.
-constexpr double kMostShrinking = 1.0 / 256;  // Of its size, in one step.
+constexpr double kSteadyChange = 1.0 / 256;  // Of its size, in one step.
 constexpr double kMostGrowth = 1.0 / 64;
 constexpr double kMostToWarm = 1.0 / 8;
 constexpr double kFewestFrames = 16;
@@ -21,6 +21,7 @@ constexpr double kFewestFrames = 16;
 // It goes by the last second, or by as long as it takes to earn this many misses.
 constexpr Duration kMemory = 1s;
 constexpr double kMissesToJudgeBy = 32;
+constexpr double kMissesToRecoverBy = 8;  // A step that has earned fewer shows nothing.
 
 constexpr double kLeadPerNewPage = 4;
 constexpr double kLeadKept = 0.9;
@@ -59,7 +60,8 @@ void Goal::follow(const Step& step) {
   const double earned = ((slowdown_ - 1) * step.times.running + step.times.missing) / seconds_per_miss;
   const double age = std::min(to_seconds(step.length) / to_seconds(kMemory), earned / kMissesToJudgeBy);
   lately_.add(step.times, std::exp(-age));
-  missed_for_ = is_missed_in(lately_) && is_missed_in(step.times) ? missed_for_ + step.length : Duration();
+  const bool has_recovered = !is_missed_in(step.times) && earned >= kMissesToRecoverBy;
+  missed_for_ = is_missed_in(lately_) && !has_recovered ? missed_for_ + step.length : Duration();
 
   const auto frames = static_cast<double>(step.frames);
   const double filled = static_cast<double>(step.written) - static_cast<double>(written_);
@@ -81,8 +83,10 @@ double Goal::change_for(const Step& step, double seconds_per_miss) const {
   const double most = allowed(lately_);
   const double spare = std::clamp(missing, boldness_ * kShrinksBelow * most, kGrowsAbove * most) - missing;
   const double busy = step.times.running + step.times.missing;
-  return std::max(-kFramesPerMiss * spare * busy / seconds_per_miss,
-                  -std::max(kMostShrinking * size_, kFewestFrames));
+  // A quiet service has too few misses to grow by.
+  const double least = keeps_missing() ? kSteadyChange * size_ * std::min(-spare / most, 1.0)
+                                       : -std::max(kSteadyChange * size_, kFewestFrames);
+  return std::max(-kFramesPerMiss * spare * busy / seconds_per_miss, least);
 }
 
 void Goal::judge_window(const Step& step) {

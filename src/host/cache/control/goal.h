@@ -47,7 +47,7 @@ class Goal {
   // Lately.
   [[nodiscard]] bool holds() const { return !is_missed_in(lately_); }
   // For so long that its misses alone fill its new frames too slowly.
-  [[nodiscard]] bool keeps_missing() const { return last_window_ && missed_for_ > kPatience; }
+  [[nodiscard]] bool keeps_missing() const { return missed_for_ > (last_window_ ? kPatience : Duration()); }
   // The last whole window.
   [[nodiscard]] const std::optional<Times>& window() const { return last_window_; }
   // The share of its running time that it may spend on misses.

@@ -62,7 +62,9 @@ void Steering::claim_for_goals() {
   for (SteeredRun& steered : runs_) {
     const RunEntry& run = *steered.run;
     Tenant& tenant = steered.tenant;
-    const uint64_t wanted = std::min(run.enough, sum_of(run.members, &Member::demand));
+    const uint64_t wanted = std::min(
+        run.enough,
+        std::max(sum_of(run.members, &Member::demand), sum_of(steered.accounts, &Account::frames_for_all)));
     tenant.for_goal = steered.goal ? with_room_to_grow(wanted, window) : 0;
     const uint64_t more = std::min(minus_or_zero(tenant.for_goal, run.cost()), left_to(run.user));
     left_to(run.user) -= more;

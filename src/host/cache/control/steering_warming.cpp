@@ -48,9 +48,10 @@ bool Steering::order_warming() {
 uint64_t Steering::frames_worth_filling(const SteeredRun& steered, const Account& chief) const {
   const RunEntry& run = *steered.run;
   const uint64_t relatives = run.allowance - chief.backed();
-  if (steered.goal) return minus_or_zero(std::min({run.enough, run.quota, run.limit()}), relatives);
-  if (steered.thrashed < 1 && chief.warming_to() == 0) return 0;
   const uint64_t whole = chief.frames_for_all();
+  if (steered.goal)
+    return std::min(whole, minus_or_zero(std::min({run.enough, run.quota, run.limit()}), relatives));
+  if (steered.thrashed < 1 && chief.warming_to() == 0) return 0;
   if (steered.tenant.turn) {
     const uint64_t given = minus_or_zero(std::min(run.quota, run.limit()), relatives);
     return given >= whole / 2 ? std::min(given, whole) : 0;
