@@ -200,8 +200,9 @@ class HostCache final : public Cache {
                                        Instant now) override {
     const std::scoped_lock steering_lock(parts_.steering_mutex);
     const std::scoped_lock lock(parts_.books.mutex);
-    return std::make_unique<OpenRun>(parts_,
-                                     parts_.steering.add(parts_.books.ledger.reopen(spec, applicant, now)));
+    SteeredRun& steered = parts_.steering.add(parts_.books.ledger.reopen(spec, applicant, now));
+    steered.warmed_for = 0;  // The last daemon may not have finished.
+    return std::make_unique<OpenRun>(parts_, steered);
   }
 
   void report_growth_to(std::function<void(int pid)> watcher) override {

@@ -2,6 +2,7 @@
 
 from actors import Actor
 from local_cluster import wait_until
+from runs import restart_host
 
 
 def misses_of(rig, name):
@@ -16,6 +17,15 @@ def test_a_service_whose_reservation_is_raised_gets_its_pages_unasked(rig):
     assert "is warm" in rig.cli("is-warm", "service", "--wait", "1min").stdout
     wait_until(lambda: service.mib() > 20, what="its pages to come")
     assert misses_of(rig, "service") - before < 100
+    service.do("read")
+
+
+def test_a_new_daemon_goes_on_with_it(make_rig):
+    rig = make_rig(link="200Mbit")
+    service = Actor(rig, "service", "fill 32", reserve="4M", limit="4M")
+    rig.cli("set", "service", "--reserve", "28M", "--limit", "28M")
+    restart_host(rig)
+    wait_until(lambda: service.mib() > 24, 60, what="its pages to come")
     service.do("read")
 
 

@@ -10,14 +10,22 @@ namespace {
 constexpr double kStreamedPerMissedCost = 1.0 / 128;
 constexpr Duration kCureMemory = 10s;
 
+// A new daemon has the run before it has its processes, and has those before they report.
+bool has_gained_reservation(const SteeredRun& steered) {
+  return steered.run->granted > steered.warmed_for &&
+         std::ranges::any_of(steered.accounts, [](Account* account) {
+           return account->reserved() != 0 && account->gauge().written_pages() != 0;
+         });
+}
+
 }  // namespace
 
 bool Steering::order_warming() {
   bool any = false;
   for (SteeredRun& steered : runs_) {
     const RunEntry& run = *steered.run;
-    const bool has_gained = run.granted > steered.warmed_for;
-    steered.warmed_for = std::clamp(steered.warmed_for, run.granted, run.promised());
+    const bool has_gained = has_gained_reservation(steered);
+    steered.warmed_for = has_gained ? run.granted : std::min(steered.warmed_for, run.promised());
     for (Account* account : steered.accounts) {
       Member& member = account->member();
       const uint64_t reserved = with_slack(member.reserved);
@@ -68,7 +76,7 @@ uint64_t Steering::frames_worth_filling(const SteeredRun& steered, const Account
 
 bool Steering::is_warm(const SteeredRun& steered) const {
   const RunEntry& run = *steered.run;
-  return !run.gathering() && run.granted <= steered.warmed_for && (!steered.goal || steered.goal->holds()) &&
+  return !run.gathering() && !has_gained_reservation(steered) && (!steered.goal || steered.goal->holds()) &&
          std::ranges::none_of(steered.accounts, &Account::warming_to);
 }
 
