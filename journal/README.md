@@ -83,6 +83,8 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [cgroup-account](cgroup-account.md) | One account for each memory cgroup |
 | [waits](waits.md) | Where a miss's time goes, and who is to blame |
 | [turns](turns.md) | Jobs that thrash together take turns |
+| [warming](warming.md) | Gained frames are filled at once, and jobs that start together get theirs in order |
+| [goals](goals.md) | A service states its slowdown, and feedback finds its size |
 | [settling](settling.md) | How long quotas take to settle in a cache of 24 GiB |
 | [explain](explain.md) | What `explain` shows at the quota, and how good its advice is |
 | [owners](owners.md) | One process owns a run's reservation |

@@ -12,6 +12,8 @@ But that rate never faded. Another model let a quiet service loop over 4 MiB for
 
 **Not built.** Processor time would tell a busy service sooner, but a quiet one that polls or runs timers would lose its pages again. More probes would too, but each stays out until it is touched, so a quiet service would miss over 1% for hours.
 
+A busy service with [a goal](../goals.md) gives such pages up in seconds. A quiet one does so slowly, and one with no goal does not.
+
 The fix for quiet services stays, since the old bug cost services pages that they use, and this one costs jobs time.
 
 **Test,** expected to fail: `test_a_service_that_uses_few_of_its_pages_leaves_the_rest_to_a_job` in `tests/faults/cache/test_fair_shares.py`.
