@@ -28,6 +28,6 @@ The machine's load fell from about 80 to 50 meanwhile, and the first of the last
 
 **Still open.** A job that takes turns rose and fell three times within seconds, as those ahead of it left the line.
 A job whose quota has turned twice within a minute now joins no line, and after a fall grows only at the front (`Turns.DoNotLetAQuotaFollowAPoolThatKeepsSwinging`).
-The cluster's test has not been repeated often enough since to show that this is all.
+That is not all: on four busy cores the cluster's test then passed once and failed once, and the failure was not traced.
 
 **Tests.** `Controller.ReversesTheQuotasOf48SteadyProgramsOnceAMinuteAtMost`, in simulated time. In its three minutes the worst quota reversed six times without the fix, and twice with it. `Controller.NorMoreOftenIfJobsTakeTurns` gave five and one. `Turns.DoNotLetTheNextInLineFollowEveryChangeOfThePool` has the last cause. The expected failure is `test_the_quotas_of_48_steady_programs_settle`, in `tests/faults/cache/test_fair_shares.py`.
