@@ -129,3 +129,6 @@ The repair from a forger once took over 60 s in a full run. Under load the whole
 
 `test_a_child_whose_copies_all_come_from_a_forger_does_not_wait` once waited in vain for its repair. By the log, the host had made a copy on the new donor and read it back before it missed the dead one.
 It had thus found the forgery, and rightly kept the dead donor's copies. The set-up now waits until that donor is down. Three ways to force the race did not, so this cause is inferred.
+
+One of twenty runs of `test_warming.py` under load had a takeover that nobody had asked for. The first daemon took 1.8 s to start, and its supervisor killed it as hung in the millisecond in which it began to serve: the silence of the start had been counted.
+The watch now begins when the first daemon serves. That fix has no test of its own, and what held the start up was not traced.

@@ -3,7 +3,7 @@
 **Found by** a model, which tried to break [a child's unseen copies](../first-writes-without-a-trip.md#a-childs-copies).
 
 **How it shows.** A child of `fork` writes a few of its pages, the host daemon restarts, and the child forks in turn. The changed pages that it still shares with its own parent then stay in memory, beyond its quota and `--limit`: 1,512 of 1,536 stayed, where 61 do without the restart.
-They leave once either writes them, or the parent ends. Nothing is lost. The same happens if the restart comes after that fork, as [was known](../held-pages-after-fork.md).
+It shows only in some runs. They leave once either writes them, or the parent ends. Nothing is lost. The same happens if the restart comes after that fork, as [was known](../held-pages-after-fork.md).
 
 **Cause.** A page that was dirty at a fork may leave only once it has migrated, which a shared one cannot. Pages that the child has never written are excused, but only the daemon's memory says which those are once their protection is lifted.
 

@@ -124,11 +124,10 @@ class Supervisor {
     if (stop_signal_ != 0) tell_daemon(stop_signal_);
     if (post_.shared().serving != 0 && !std::exchange(has_served_, true))
       sd_notify(/*unset_environment=*/0, "READY=1");
+    if (!has_served_) return;  // A slow start is no hang, and must not count towards one.
     const bool hangs =
         hang_watch_.hangs(post_.shared().well_at, now, [&] { return HangWatch::runners_of(daemon_); });
-    if (!hangs || !has_served_ || post_.shared().holder != daemon_ ||
-        std::exchange(killed_, daemon_) == daemon_)
-      return;
+    if (!hangs || post_.shared().holder != daemon_ || std::exchange(killed_, daemon_) == daemon_) return;
     spdlog::error("daemon {} hangs, so it is killed", daemon_);
     kill(daemon_, SIGKILL);
     hang_watch_.on_kill();

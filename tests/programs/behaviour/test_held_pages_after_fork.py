@@ -153,8 +153,14 @@ if os.fork():
     os._exit(os.wait()[1] != 0)
 time.sleep(1.5)
 block[::1 << 19] = bytes([7]) * (size >> 19)
+for page in range(start + 8192, start + size, 1 << 17):
+    hold(page)
 input("written\\n")
-end(fork_stopped())
+for _round in range(2):
+    child = fork_stopped()
+    block[4096::1 << 19] = bytes([7]) * (size >> 19)
+    press(1)
+    end(child)
 for _round in range(6):
     if count_mapped(start, size) >= 200:
         press(1)
