@@ -45,3 +45,8 @@ Warming made a line of its own by accident: three of six joins got all their pag
   Frames may stand empty for that for up to 2 s.
 - With only a quarter cached, a simulated scan that loops fell into fetching runs of five pages, with four misses each. It then passed for a random reader, and took the other scan's frames. 32 close misses in a row are now a stream. We did not find how that plan was learnt.
 - A restart in mid-warming forgot it, and `is-warm` said yes. A new daemon now warms every reservation.
+
+## The ordered start was taken out
+
+"Let jobs that start together fill their memory one after another" is reverted, so the figure that stands is 3.6 times the best order. Under load, a lone job that kept mapping more than the cache, and wrote 2.5 MiB, had pages written back in an empty cache of 64 MiB: in 17 of 60 runs, and in none of 60 without that change.
+A test of a forgotten host showed it. The likely cause is that the job's floor fell away as its commitment outgrew the cache, before its own demand had grown.

@@ -19,7 +19,6 @@ SimProcess::SimProcess(host::CacheRun& run, const std::vector<State>& inherited,
           0, std::ranges::count(inherited, State::resident), *record_, [] {}, now)),
       states_(inherited),
       touched_(inherited.size()) {
-  usage_.committed = states_.size();
   membership_.policy->set_stored_test([states = std::span(states_)](Page page) {
     return page < states.size() && states[page] == State::remote;
   });

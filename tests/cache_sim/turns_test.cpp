@@ -93,11 +93,6 @@ TEST(Turns, AreTakenByScansThatFitOnlyOneAtATime) {
   EXPECT_LT(Trace(*testbed, 5s, 1s).miss_ratio(0), 0.01);
 }
 
-TEST(Turns, LetTheFirstOfJobsThatStartTogetherKeepAllItsPages) {
-  const auto testbed = kHost.start(kHost.prepare({job(0.7), job(0.7), job(0.7)}));
-  EXPECT_GT(testbed->progress()[0].quota, kHost.frames(0.7));
-}
-
 TEST(Turns, AreNotForJobsThatWouldNotFitAlone) { EXPECT_FALSE(ever_take_turns(job(3))); }
 
 TEST(Turns, AreNotForJobsWhoseManyThreadsEachWaitALittle) {

@@ -102,7 +102,6 @@ void Account::report(const FrameUsage& usage) {
   member_.notice.stuck.store(usage.stuck, std::memory_order_relaxed);
   member_.notice.in_outbox.store(usage.in_outbox, std::memory_order_relaxed);
   member_.notice.outbox_slots.store(usage.outbox_slots, std::memory_order_relaxed);
-  member_.notice.committed.store(usage.committed, std::memory_order_relaxed);
   gauge_.set_written(usage.written);
   if (usage.has_assistants) gauge_.note_assistants();
   total_admitted_.store(usage.total_admitted, std::memory_order_relaxed);

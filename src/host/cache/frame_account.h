@@ -19,7 +19,6 @@ struct FrameUsage {
   uint64_t locked = 0;          // By the word of the process, which counts only when it falls.
   uint64_t total_written = 0;   // First writes to pages that were protected.
   uint64_t written = 0;         // Pages that hold something, here or on donors.
-  uint64_t committed = 0;       // Pages that it may write.
   uint64_t total_admitted = 0;  // Pages brought in, for any reason.
   uint64_t total_misses = 0;    // Pages that a thread waited for from a donor.
   Duration total_stall{};       // Summed over those misses, from each request until its page came.

@@ -63,7 +63,6 @@ struct Notice {
   std::atomic<uint64_t> stuck;         // Likewise.
   std::atomic<uint64_t> in_outbox;     // Likewise.
   std::atomic<uint64_t> outbox_slots;  // Likewise.
-  std::atomic<uint64_t> committed;     // Likewise.
   std::atomic<bool> is_service;
   std::atomic<bool> refused;    // It asked beyond its target since the last tick.
   std::atomic<bool> waiting;    // It asked within its target, and the pool was empty.
@@ -99,10 +98,6 @@ struct Member {
   bool filling = false;
   uint64_t valued = 0;  // Resident pages that may be used again, as opposed to a scan's leavings.
   uint64_t whole = 0;   // If it scans: the frames that would hold all its pages.
-  // While a job fills memory for the first time, it is expected to fill all that it has committed.
-  bool is_starting = false;
-  Instant joined;
-  Instant last_short;
   // A child of fork competes with its relatives only for about as many frames as it has faulted in itself,
   // since the rest are copies. That ends when it takes the place of one that leaves.
   uint64_t earned = kUnlimited;

@@ -19,8 +19,6 @@ constexpr Duration kServicesYieldAfter = 1s;  // Without a frame, though stalled
 constexpr Duration kStoppedAfter = 1s;      // In which a member has given up none of the frames that it owes.
 constexpr Duration kGatheringTimeout = 2s;  // Without a single frame given up.
 constexpr Duration kHoldsYieldAfter = 250ms;  // In which no neighbour has given a new reservation a frame.
-constexpr Duration kTimeToStart = 200ms;
-constexpr Duration kTimeToFill = 2s;  // For which frames may stand empty for a job that starts.
 constexpr Duration kLongestTick = 250ms;
 
 uint64_t overdraft_of(const RunEntry& run) { return sum_of(run.members, &Member::overdraft); }
@@ -344,9 +342,6 @@ void Ledger::watch(Member& member, Duration patience, bool is_within_quota, Inst
 
   if (member.notice.refused.exchange(false)) raise_demand(member, now);
   if (member.notice.waiting) member.last_grew = now;
-  if (member.demand > member.target) member.last_short = now;
-  member.is_starting &=
-      (member.filling || now - member.joined < kTimeToStart) && now - member.last_short < kTimeToFill;
   if (now - member.last_grew > kDemandMemory) {
     // Frames that it leaves empty are those by which a relative's part of a divided reservation would grow.
     const uint64_t needed = member.run->divided ? with_slack(member.notice.held) : kUnlimited;

@@ -35,8 +35,7 @@ Member& Ledger::join(RunEntry& run, int pid, uint64_t inherited, MemberRecord& r
   if (inherited > 0 && run.members.size() > 1) member.earned = kWorkingMinimum;
   if (inherited > 0) member.grace_ends = now_ + kForkGrace;
   member.demand = kWorkingMinimum;
-  member.joined = member.last_short = member.last_complied = now_;
-  member.is_starting = inherited == 0;
+  member.last_complied = now_;
   set_allowance(member, kWorkingMinimum);
   if (shared_queue_) shared_queue_->admit(member, 0, 0, kWorkingMinimum);
   choose_owner(run);

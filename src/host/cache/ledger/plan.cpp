@@ -32,19 +32,6 @@ uint64_t cost_of_dividing(const RunEntry& run) {
   return members * (kWorkingMinimum + eviction_slack(run.reservation / members));
 }
 
-Whole whole_of(const RunEntry& run) {
-  Whole whole;
-  for (const Member& member : run.members) {
-    const bool is_expected = member.is_starting && !run.latency() && !member.stalled && run.rooms.empty();
-    const uint64_t expected = is_expected ? with_slack(member.notice.committed) : 0;
-    whole.frames += std::max(member.whole, expected);
-    whole.kept += std::max(std::min(member.whole, member.demand), expected);
-  }
-  if (whole.frames > run.limit()) return {};
-  return {minus_or_zero(whole.frames, run.usable_reservation()),
-          minus_or_zero(whole.kept, run.usable_reservation())};
-}
-
 class Planner {
  public:
   Planner(uint64_t frames, std::list<RunEntry>& runs, Stalls stalls)
@@ -54,20 +41,17 @@ class Planner {
         stalls_(stalls) {}
 
   void assign() const {
-    std::vector<Whole> wholes;
-    std::ranges::transform(runs_, std::back_inserter(wholes), whole_of);
-    const bool service_fills = std::ranges::any_of(runs_, [](const RunEntry& run) {
-      return run.latency() && std::ranges::any_of(run.members, [](const Member& one) {
-               return one.filling || one.is_starting;
-             });
-    });
+    std::vector<uint64_t> wholes;
+    for (const RunEntry& run : runs_) {
+      const uint64_t whole = sum_of(run.members, &Member::whole);
+      wholes.push_back(whole <= run.limit() ? minus_or_zero(whole, run.usable_reservation()) : 0);
+    }
     const auto claim_of_run = [&](const RunEntry& run, Tier tier) {
       const FrameClaim claim = claim_beyond_reservation(run, tier);
       return FrameClaim{minus_or_zero(claim.floor, run.beside_cache),
                         minus_or_zero(claim.ceiling, run.beside_cache)};
     };
-    const auto parts =
-        split_by_tier(unreserved_, runs_, claim_of_run, wholes, service_fills ? Tier::rest : Tier::unproven);
+    const auto parts = split_by_tier(unreserved_, runs_, claim_of_run, wholes);
     auto part = parts.begin();
     for (RunEntry& run : runs_) divide(run, run.usable_reservation() + run.beside_cache + *part++);
   }
@@ -228,13 +212,13 @@ std::vector<uint64_t> split_evenly(uint64_t frames, std::span<const FrameClaim> 
   return parts;
 }
 
-void raise_floors_in_order(uint64_t frames, std::span<const Whole> wholes, std::span<FrameClaim> claims) {
+void raise_floors_in_order(uint64_t frames, std::span<const uint64_t> wanted, std::span<FrameClaim> claims) {
   uint64_t left = minus_or_zero(frames, sum_of(claims, &FrameClaim::floor));
-  for (size_t i = 0; i < wholes.size(); ++i) {
-    const uint64_t more = minus_or_zero(wholes[i].frames, claims[i].floor);
+  for (size_t i = 0; i < wanted.size(); ++i) {
+    const uint64_t more = minus_or_zero(wanted[i], claims[i].floor);
     if (more > left) continue;
     left -= more;
-    claims[i].floor = std::max(claims[i].floor, wholes[i].kept);
+    claims[i].floor = std::max(claims[i].floor, std::min(wanted[i], claims[i].ceiling));
   }
 }
 

@@ -16,14 +16,8 @@ struct FrameClaim {
 // Max-min fair: raises the smallest parts first, until the frames or the claims run out.
 std::vector<uint64_t> split_evenly(uint64_t frames, std::span<const FrameClaim> claims);
 
-// What would hold all of a scan, or of a job that is starting. One that never misses soon ends, and leaves
-// its frames to the next.
-struct Whole {
-  uint64_t frames = 0;
-  uint64_t kept = 0;  // Those of them that others may not use meanwhile.
-};
-// For each whole, in order, that still fits beside the other floors.
-void raise_floors_in_order(uint64_t frames, std::span<const Whole> wholes, std::span<FrameClaim> claims);
+// To each of `wanted` that still fits beside the other floors, as far as the claim's ceiling goes.
+void raise_floors_in_order(uint64_t frames, std::span<const uint64_t> wanted, std::span<FrameClaim> claims);
 
 // What any run may have for the asking, and all that a scan gets while others can use the frames.
 uint64_t window_frames(uint64_t frames, size_t runs);
@@ -44,10 +38,12 @@ constexpr uint64_t worth_in(Tier tier, uint64_t valued, bool scanning, uint64_t 
 }
 
 // Splits each tier evenly, and takes nothing back that an earlier tier gave.
-// The `wholes` go before the tier `after_wholes`.
+//
+// `wholes` has, for each that is a scan, the frames that would hold all of it. Before the last tier is split,
+// the first that fit get those: a scan that never misses soon ends, and leaves them to the next.
 template <typename Claimants, typename ClaimOf>
 std::vector<uint64_t> split_by_tier(uint64_t frames, const Claimants& claimants, ClaimOf&& claim_of,
-                                    std::span<const Whole> wholes = {}, Tier after_wholes = Tier::rest) {
+                                    std::span<const uint64_t> wholes = {}) {
   std::vector<uint64_t> parts(claimants.size());
   std::vector<FrameClaim> claims;
   for (const Tier tier : {Tier::window, Tier::quota, Tier::reuse, Tier::unproven, Tier::rest}) {
@@ -56,7 +52,7 @@ std::vector<uint64_t> split_by_tier(uint64_t frames, const Claimants& claimants,
       const FrameClaim claim = claim_of(claimant, tier);
       claims.push_back({std::max(claim.floor, parts[claims.size()]), claim.ceiling});
     }
-    if (tier == after_wholes) raise_floors_in_order(frames, wholes, claims);
+    if (tier == Tier::rest) raise_floors_in_order(frames, wholes, claims);
     parts = split_evenly(frames, claims);
   }
   return parts;

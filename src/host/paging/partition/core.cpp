@@ -57,7 +57,6 @@ void PartitionCore::publish(Instant now) {
   context.usage.locked = context.channel.locked_pages;
   context.usage.total_written = context.write_protect_faults;
   context.usage.written = context.table.written_pages();
-  context.usage.committed = context.map.tally().count_committed() * kExtentPages;
   const StallTimes stalls = context.stalls.read();
   const Duration in_paging = context.miss_times.sum + stalls.of(StallKind::miss_trip) +
                              stalls.of(StallKind::first_write) + stalls.of(StallKind::recall);
