@@ -213,6 +213,18 @@ def test_a_saving_follows_from_the_slowdowns(words):
     assert curve and saved["value"] == pytest.approx(1 - least_local / 100)
 
 
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 4, reason="needs four CPUs")
+def test_donors_take_no_core_from_a_program_whose_saving_is_measured(tmp_path):
+    (tmp_path / "bin").mkdir()
+    (tmp_path / "lib").symlink_to(BUILD / "lib")
+    note_cpus = f"""for pid in $({FARFENCE} status --json "$2" | grep -oP '"pid": *\\K[0-9]+'); do
+        grep -oP 'Cpus_allowed:\\s*\\K.*' /proc/$pid/status; done > {tmp_path}/cpus"""
+    script(tmp_path / "bin/farfence", f'if [ "$1" = set ]; then {note_cpus}; fi; exec {FARFENCE} "$@"')
+    bench("saving", "c++", *SMALL_SERVICE, "--build", tmp_path)
+    masks = {int(mask.replace(",", ""), 16) for mask in (tmp_path / "cpus").read_text().split()}
+    assert len(masks) == 2 and min(masks) & max(masks) == 0
+
+
 @pytest.mark.parametrize("allocators, habits, count", [
     ("glibc", "small-maps,large-maps,discard,lazy-free,seal,waves,sparse,unwritten,outgrow", 9),
     ("jemalloc,tcmalloc,mimalloc", "buffers,grow,seal", 6),

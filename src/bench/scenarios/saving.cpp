@@ -107,7 +107,7 @@ Results saving_of_joins(const Setup& setup, const GraphStore& options) {
   roomy.cache_bytes = (2 * spec.workload.most_bytes()) + (4 * kCacheBesideTwins);
   roomy.fit_donors(far_bytes_of({spec}) + far_bytes_of(scans(2)));
   spec.reserve_bytes = spec.workload.most_bytes();
-  const Cluster cluster(roomy);
+  const DividedCluster cluster(roomy);
 
   // Only the twin whose turn it is works.
   const auto joins_a_second = [&](Jobs& twin) {
@@ -150,7 +150,11 @@ Results run_saving(const Setup& setup, const GraphStore& options) {
   one_round.phases = {"scans"};
   one_round.local_share = 0.5;  // While it is loaded.
   one_round.rounds = 1;
+  // Donors poll only while the far twin misses. On its cores, three of them would pass for its slowdown.
+  const Machines machines = Machines::divide();
+  const Confinement on_host(machines.host);
   Twins twins(setup, one_round);
+  for (const pid_t donor : twins.cluster().pids("donors")) confine_process(donor, machines.donors);
   const auto time_round = [&] {
     const auto [native, far] = twins.in_turn(0);
     return native.answered.per_second() / far.answered.per_second();
