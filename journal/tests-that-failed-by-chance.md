@@ -132,3 +132,10 @@ It had thus found the forgery, and rightly kept the dead donor's copies. The set
 
 One of twenty runs of `test_warming.py` under load had a takeover that nobody had asked for. The first daemon took 1.8 s to start, and its supervisor killed it as hung in the millisecond in which it began to serve: the silence of the start had been counted.
 The watch now begins when the first daemon serves. That fix has no test of its own, and what held the start up was not traced.
+
+## A host that is paused again and again
+
+`test_while_the_kernel_tells_a_paused_daemon_of_a_fork` pauses and resumes a host until a pause catches a fork. If that took over 2 s, the supervisor could kill the daemon as hung.
+
+Linux restarts a `ppoll` after a stop with the time that it had left, so an idle thread's sleep of 0.5 s lasts 3 s if the daemon runs for a sixth of the time. The supervisor left out only pauses of over 0.2 s.
+It now begins its wait again at each `SIGCONT`. A test that does nothing but pause failed at its first run without that. Sleeping until an absolute time would have cost each thread a timer's descriptor.

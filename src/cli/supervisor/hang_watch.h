@@ -32,6 +32,8 @@ class HangWatch {
     if (now - heard_at_ >= kOld && is_starved(runners(), gap)) excused_ += gap;
     return now - heard_at_ - std::min(excused_, kLongestExcuse) >= patience_at(now);
   }
+  // The daemon was probably paused too. Its threads' sleeps stood still meanwhile, so the wait begins again.
+  void on_resume() { well_at_ = kNever; }
   // Perhaps the step was only slow, and the successor must take it too. So that one gets twice as long.
   void on_kill() {
     doublings_ = doublings_at(looked_at_) + 1;

@@ -76,6 +76,7 @@ class Supervisor {
   [[nodiscard]] bool needs_successor() const { return stop_signal_ == 0 || stop_signal_ == SIGUSR1; }
 
   void obey(int signal) {
+    if (signal == SIGCONT) return hang_watch_.on_resume();
     if (signal < 0 || signal == SIGCHLD || stop_signal_ != 0) return;
     if (signal == SIGUSR2) {
       dismiss_successor();
@@ -193,7 +194,7 @@ int end_as(int status) {
 Result<int> supervise() {
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int signal : {SIGCHLD, SIGTERM, SIGINT, SIGUSR1, SIGUSR2}) sigaddset(&signals, signal);
+  for (const int signal : {SIGCHLD, SIGCONT, SIGTERM, SIGINT, SIGUSR1, SIGUSR2}) sigaddset(&signals, signal);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   std::signal(SIGCHLD, SIG_DFL);  // If it were ignored, no child could be waited for.
   auto post = Post::create();

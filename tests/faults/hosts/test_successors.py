@@ -76,6 +76,18 @@ def test_a_daemon_that_is_paused_with_its_supervisor_is_kept(rig):
     assert job.answer() == 0 and rig.pid("host0") == daemon
 
 
+def test_so_is_one_that_is_paused_with_it_again_and_again(rig):
+    """A thread's sleep goes on only between the pauses, and so takes far longer than a hang may."""
+    wait_until(lambda: rig.successor("host0"))
+    daemon = rig.pid("host0")
+    for _ in range(100):
+        rig.pause("host0")
+        time.sleep(0.05)
+        rig.resume("host0")
+        time.sleep(0.005)
+    assert "hangs" not in rig.logs()["host0"] and rig.pid("host0") == daemon
+
+
 @pytest.mark.parametrize("signal_number, status", [(signal.SIGTERM, 0), (signal.SIGKILL, -signal.SIGKILL)])
 def test_nothing_outlives_the_supervisor(rig, signal_number, status):
     wait_until(lambda: rig.successor("host0"))
