@@ -139,3 +139,14 @@ The watch now begins when the first daemon serves. That fix has no test of its o
 
 Linux restarts a `ppoll` after a stop with the time that it had left, so an idle thread's sleep of 0.5 s lasts 3 s if the daemon runs for a sixth of the time. The supervisor left out only pauses of over 0.2 s.
 It now begins its wait again at each `SIGCONT`. A test that does nothing but pause failed at its first run without that. Sleeping until an absolute time would have cost each thread a timer's descriptor.
+
+## A reservation that looked short
+
+`test_a_stopped_neighbour_does_not_keep_a_service_from_restarting` once had one sample of 240 that was 17 pages short, and that took 0.3 s to make. Eviction stops 32 pages above the reservation.
+
+We logged both of the kernel's counts in about 18,000 readings, at a load of 130. The walk of the page tables read up to 142 pages under that floor, when it took long. The counter less local memory read up to 527 under it, since leaving pages pass through local memory.
+The greater of the two was more than five pages under the floor only in readings of 39 ms or more, where 3 is usual. None was under the reservation, so **the cause is inferred.** Reading the counter before the walk too gained nothing.
+
+A shortfall had to show in two readings in a row. It must now show in two that took under 20 ms, or in twenty of any length. With the floor put 160 pages under the reservation, the new rule failed 8 of 12 runs and the old one 7. At 32 under, they failed 2 and none.
+
+At a load of 280 the same test failed once in 20 runs in another way. The first service's reservation had not come free after 3 s, so the second was refused. A start waits 2 s for an ended run to be cleared away. That was not traced further.

@@ -64,6 +64,21 @@ def resident_bytes(pid):
     return max(sums[True], anonymous_bytes(pid) - sums[False])
 
 
+def confirmed_resident_bytes(pid, least):
+    """A reading is not atomic, and the longer it takes, the lower it can be.
+
+    So less than `least` must show in every reading until two have been quick, or twenty have been made.
+    """
+    quick = 0
+    for _ in range(20):
+        began = time.monotonic()
+        resident = resident_bytes(pid)
+        quick += time.monotonic() - began < 0.02
+        if resident >= least or quick == 2:
+            break
+    return resident
+
+
 class Sampler(threading.Thread):
     """Writes what sample() gives to a file of JSON lines, at each interval and once more when it is stopped."""
 
@@ -140,10 +155,9 @@ class Recorder:
 
     def watch_reservation(self, reserved, frees=False):
         def sample():
-            # Neither of the kernel's counts is atomic, so a shortfall must show in two readings in a row.
-            first = self.resident_bytes()
+            resident = confirmed_resident_bytes(self.process.pid, reserved)
             return {"reserved_bytes": reserved, "frees": frees, "events": frees and int(self.progress().sum()),
-                    "resident_bytes": first if first >= reserved else self.resident_bytes()}
+                    "resident_bytes": resident}
 
         self.stop_watching()
         self._sampler = Sampler(self.dir / "resident.jsonl", 0.005, sample)
