@@ -1,5 +1,7 @@
 """A child of fork copies its parent's pages only as far as its run can afford, and loses none of them."""
 
+import pytest
+
 from local_cluster import MiB, wait_until
 from record import resident_bytes
 from runs import restart_host
@@ -29,17 +31,37 @@ def test_nor_does_it_in_a_grandchild_that_is_too_small_to_be_protected_itself(ma
     job.do("check")
 
 
-def test_a_child_that_has_forked_still_gives_up_what_it_shares_with_its_parent(make_rig):
-    """Its few writes have let it write most pages unseen."""
-    rig = make_rig(cache="256M")
+def start_child_that_copies_unseen(rig):
+    """Its few writes let it write most pages unseen."""
     job = Tenant(rig, "job", "fill 32")
     job.pid = job.do("delegate")
     wait_until(lambda: any(each["pid"] == job.pid and each["quota_bytes"] >= 32 * MiB for each in rig.partitions()))
-    job.do("scatter 512", "fork-sleeper 1")
+    job.do("scatter 512")
+    return job
+
+
+def fork_and_shrink(rig, job, **patience):
+    job.do("fork-sleeper 1")
     assert job.do("reap") == 0
     rig.cli("set", "job", "--limit", "4M")
-    wait_until(lambda: job.mib() < 4)
-    job.do("check")
+    try:
+        wait_until(lambda: job.mib() < 4, what="the shared pages to leave", **patience)
+    finally:
+        print(f"{job.mib():.0f} MiB stay")
+        job.do("check")
+
+
+def test_a_child_that_has_forked_still_gives_up_what_it_shares_with_its_parent(make_rig):
+    rig = make_rig(cache="256M")
+    fork_and_shrink(rig, start_child_that_copies_unseen(rig))
+
+
+@pytest.mark.known_bug("forking-child-keeps-shared-pages", shows="the shared pages to leave", depends_on_timing=True)
+def test_so_does_one_that_forks_after_a_restart(make_rig):
+    rig = make_rig(cache="256M")
+    job = start_child_that_copies_unseen(rig)
+    restart_host(rig)
+    fork_and_shrink(rig, job, timeout=10)
 
 
 def test_its_writes_do_not_wait_for_the_outbox_that_it_has_inherited(make_rig):

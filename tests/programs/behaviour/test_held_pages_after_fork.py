@@ -145,40 +145,6 @@ def test_what_workers_have_inherited_leaves_them_all(cluster):
     assert cluster.run(python(WORKERS), limit="16M", attach="at-once").stdout == "left\n" * 4
 
 
-# A few writes let the child write the rest unseen. Prints the pages that stay in it, once it has forked too.
-FORKING_CHILD = """
-size = 6 << 20
-block, start = map_far(size, 7)
-if os.fork():
-    os._exit(os.wait()[1] != 0)
-time.sleep(1.5)
-block[::1 << 19] = bytes([7]) * (size >> 19)
-for page in range(start + 8192, start + size, 1 << 17):
-    hold(page)
-input("written\\n")
-for _round in range(2):
-    child = fork_stopped()
-    block[4096::1 << 19] = bytes([7]) * (size >> 19)
-    press(1)
-    end(child)
-for _round in range(6):
-    if count_mapped(start, size) >= 200:
-        press(1)
-print(count_mapped(start, size), flush=True)
-assert block[:] == bytes([7]) * size
-"""
-
-
-@pytest.mark.known_bug("forking-child-keeps-shared-pages", shows="pages stay", depends_on_timing=True)
-def test_what_a_child_shares_with_its_parent_leaves_it_after_a_restart_and_a_fork(cluster):
-    child = cluster.start(python(FORKING_CHILD), limit="32M", attach="at-once")
-    assert child.stdout.readline() == "written\n"
-    cluster.restart("host0")
-    stayed = int(child.communicate("\n")[0])
-    assert child.returncode == 0
-    assert stayed < 200, f"{stayed} pages stay"
-
-
 # Prints the most pages that it ever had.
 FORKER = """
 most = 0
