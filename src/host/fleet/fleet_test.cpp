@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "host/fleet/test_fleet.h"
+#include "host/paging/calls/repair_wait.h"
 #include "host/replicas/clone_room.h"
 #include "host/state/numbering.h"
 
@@ -240,6 +241,45 @@ TEST_F(FleetTest, RestartsThatOverlapRefuseNoRoomForClones) {
   fleet_.suspect(2);
   EXPECT_FALSE(run_until(is_refused, 2800ms));
   EXPECT_TRUE(run_until(is_refused, 2s));
+}
+
+// The donors return while the daemon is paused, and the call is the first to run afterwards.
+class PausedDaemonTest : public FleetTest {
+ protected:
+  void SetUp() override {
+    Commitment commitment = commit(12);
+    ASSERT_EQ(verdict_within(commitment, 1s), channel::Refusal::none);
+    donors_[1].alive = donors_[2].alive = false;
+    for (const DonorIndex donor : {1, 2}) fleet_.suspect(donor);
+    run_for(500ms);
+  }
+  std::optional<channel::Refusal> verdict_across_pause(auto& call) {
+    std::optional<channel::Refusal> verdict;
+    const auto has_verdict = [&] { return (verdict = call.step(now_)).has_value(); };
+    EXPECT_FALSE(run_until(has_verdict, 500ms));
+    now_ += 4500ms;
+    donors_[1].alive = donors_[2].alive = true;
+    run_until(has_verdict, 2s);
+    return verdict;
+  }
+};
+
+TEST_F(PausedDaemonTest, RefusesNoAllocation) {
+  Commitment commitment(replicas_.map, replicas_.grants, fleet_, {12}, Claim::latency);
+  EXPECT_EQ(verdict_across_pause(commitment), channel::Refusal::none);
+}
+
+TEST_F(PausedDaemonTest, RefusesNoFork) {
+  RepairWait wait(replicas_, fleet_, repair_, Claim::latency, now_);
+  EXPECT_EQ(verdict_across_pause(wait), channel::Refusal::none);
+}
+
+TEST_F(PausedDaemonTest, RefusesNoRoomForClones) {
+  Standstill standstill;
+  RoomClaim claim(fleet_.room, nullptr, Claim::latency, 1, kLeastCopies);
+  donors_[0].committed = 32;
+  CloneRoom room(replicas_.map, replicas_.grants, fleet_, claim, standstill, CloneRoom::Margin::none, now_);
+  EXPECT_NE(verdict_across_pause(room), channel::Refusal::capacity);
 }
 
 TEST_F(FleetTest, AnAllocationThatOneDonorsReturnMakesPossibleWaitsForNoOther) {

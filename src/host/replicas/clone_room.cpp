@@ -69,6 +69,7 @@ std::optional<Refusal> CloneRoom::step(Instant now) {
     return std::nullopt;
   }
   standstill_.step(now);
+  standstill_.discount_pause(progress_at_);
   const bool patient =
       fleet_.waited_for_donors(progress_at_, now) < Commitment::kPatience && !standstill_.too_long();
   if (now < asked_at_ || (!fleet_.hear_afresh(asked_at_, awaited_, now) && patient)) return std::nullopt;

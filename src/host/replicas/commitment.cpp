@@ -42,6 +42,7 @@ std::optional<Refusal> Commitment::step(Budget& budget, Instant now) {
 
 std::optional<Refusal> Commitment::judge(Budget& budget, Instant now) {
   standstill_.step(now);
+  if (patient_since_) standstill_.discount_pause(*patient_since_);
   if (grants_.take_news_of_progress()) standstill_.end();
   // The room that is kept back for repair depends on every donor's size, so grants count only if no further
   // donor, or drain, was heard of while they were on their way.

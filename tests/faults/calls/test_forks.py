@@ -1,11 +1,12 @@
 """A child's copies are cloned on its parent's donors. It is granted whenever the fleet has room, and only then."""
 
+import json
 import sys
 
 import pytest
 
 from actors import Actor
-from local_cluster import MiB
+from local_cluster import MiB, wait_until
 from record import PATIENCE
 
 # Each line of input is a command. A child checks its pages, and ends, when its parent is told to check.
@@ -117,6 +118,23 @@ def test_a_fork_with_one_donor_left_is_refused_and_does_not_wait_for_ever(make_r
     print(file=parent.stdin, flush=True)
     assert parent.communicate(timeout=PATIENCE)[0] == "Cannot allocate memory\n"
     assert rig.node("host0")["refusals"]["replicas"] == 1
+
+
+def test_a_fork_that_waits_in_vain_for_room_to_repair_says_so(make_rig):
+    """The two donors that are left can be reached, but cannot hold everything twice."""
+    rig = make_rig(donors=4, donor_mib=128)
+    parent = Actor(rig, "parent", "map 132", attach="at-once")
+    rig.kill("donor0")
+    rig.await_problem("DONOR_DOWN")
+    rig.await_two_copies()
+    rig.kill("donor1")
+    rig.await_problem("SINGLE_COPY")
+
+    def names_the_room():  # On a busy machine, one of those may really be silent for a moment.
+        assert parent.ask("child 1") == "ENOMEM"
+        return "the donors have no room to repair it" in json.dumps(rig.status())
+
+    wait_until(names_the_room, PATIENCE)
 
 
 @pytest.mark.parametrize("restart", [False, True])

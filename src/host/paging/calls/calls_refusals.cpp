@@ -17,6 +17,8 @@ std::string Calls::reason_for(const Call& call, Refusal refusal) const {
   if (cause.empty()) return {};
   cause += advice_for(call, refusal);
   if (call.kind != Kind::commit && call.kind != Kind::no_addresses) {
+    if (call.cause.empty() && refusal == Refusal::replicas && repair_.shortage() == Refusal::capacity)
+      cause = "some of it lacks a copy, and the donors have no room to repair it";
     return fmt::format("cannot fork with {} of far memory: {}",
                        format_size(context_.map.tally().count_committed() * kExtentBytes), cause);
   }

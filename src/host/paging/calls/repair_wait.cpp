@@ -60,6 +60,8 @@ std::optional<Refusal> RepairWait::await_copies_and_room(Instant now) {
     renew_hope(now);
   }
   standstill_.step(now);
+  standstill_.discount_pause(hopeful_at_);
+  standstill_.discount_pause(stranded_.second);
   if (hasten_repair()) return Refusal::none;
   if (repair_.shortage() == Refusal::none) hopeful_at_ = now;
   const bool hopeless =
