@@ -60,9 +60,11 @@ RoomLine::Place RoomLine::stand(const Waiter& caller, bool seems_to_fit) {
   const std::lock_guard lock(mutex_);
   drop_the_silent(now);
   auto own = std::ranges::find(waiters_, caller.token, &Waiter::token);
-  if (own == waiters_.end())
-    own = waiters_.insert(std::ranges::upper_bound(waiters_, caller.since, {}, &Waiter::since), caller);
+  if (own == waiters_.end()) own = waiters_.insert(own, caller);
   own->heard = now;
+  own->since = std::min(own->since, caller.since);  // A request that lay unread understates the wait.
+  std::ranges::stable_sort(waiters_, {}, &Waiter::since);
+  own = std::ranges::find(waiters_, caller.token, &Waiter::token);
   const auto ahead = static_cast<size_t>(own - waiters_.begin());
   if (ahead != 0 || now < opens_at_ || (!seems_to_fit && now < own->next_try)) return {ahead};
   own->next_try = now + kTryForRoomEvery;
@@ -80,8 +82,10 @@ std::vector<RoomLine::Waiter> RoomLine::waiters(Instant now) {
   return waiters_;
 }
 
+// If all are silent, this daemon may have been paused, and the first to return must not pass the others.
 void RoomLine::drop_the_silent(Instant now) {
-  std::erase_if(waiters_, [&](const Waiter& waiter) { return now - waiter.heard > kLongestSilenceInLine; });
+  const auto is_silent = [&](const Waiter& waiter) { return now - waiter.heard > kLongestSilenceInLine; };
+  if (std::erase_if(waiters_, is_silent) != 0 && waiters_.empty()) opens_at_ = now + kTimeToReturnToLine;
 }
 
 }  // namespace farfence::host

@@ -50,7 +50,9 @@ TEST_F(Line, OneThatFallsSilentHoldsNobodyUpAndGetsItsPlaceBack) {
   ask(1, 50);
   ask(2, 10);
   ask(3, 50);
-  now += 3s;
+  now += 1500ms;
+  EXPECT_EQ(ask(2, 10, 1500ms), Refusal::in_line);
+  now += 1500ms;
   free = 10;
   EXPECT_EQ(ask(2, 10, 3s), Refusal::none);
   ask(3, 50, 2s);
@@ -66,6 +68,22 @@ TEST_F(Line, ANewDaemonKeepsTheOrderWhoeverComesBackFirst) {
   now += 1s;
   EXPECT_EQ(ask(2, 10, 6s), Refusal::in_line);
   EXPECT_EQ(ask(1, 10, 10s), Refusal::none);
+}
+
+TEST_F(Line, SoDoesOneThatWasPaused) {
+  free = 10;
+  ask(1, 50, 50ms);
+  ask(2, 10);
+  now += 3s;
+  EXPECT_EQ(ask(2, 10, 90ms), Refusal::in_line);  // Both were sent as the pause began.
+  EXPECT_EQ(ask(1, 50, 60ms), Refusal::in_line);
+  now += 100ms;
+  EXPECT_EQ(ask(1, 50, 3150ms), Refusal::in_line);
+  now += 1s;
+  EXPECT_EQ(ask(2, 10, 4100ms), Refusal::in_line);
+  free = 60;
+  EXPECT_EQ(ask(1, 50, 4150ms), Refusal::none);
+  EXPECT_EQ(ask(2, 10, 4100ms), Refusal::none);
 }
 
 TEST_F(Line, TheWaitEndsWithARefusal) {
