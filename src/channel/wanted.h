@@ -26,6 +26,8 @@ struct Wanted {
   std::atomic<int> returner;               // By the process: that thread's id, while it lives.
   // By the daemon: the run is of the batch class, so a test for holders may hold its other faults up.
   std::atomic<bool> may_test_blocks;
+  // By the daemon: a service that is missing may need the evictor's core, so long runs are dropped in pieces.
+  std::atomic<bool> drops_in_pieces;
   // A bit for each slot of the outbox. By the daemon: the page that is moving to it is wanted back.
   alignas(64) std::array<std::atomic<uint64_t>, Slots / 64> slots;
 

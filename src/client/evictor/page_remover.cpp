@@ -17,6 +17,7 @@ using channel::Action;
 using channel::Outcome;
 
 constexpr size_t kPartBytes = channel::kOrderPages * kPageBytes;
+constexpr size_t kPiecePages = 32;  // They take about half as long to drop as a miss does.
 constexpr timespec kNap{.tv_sec = 0, .tv_nsec = 100'000};
 
 // Not memcpy, which a sanitizer may have replaced with one that needs a thread of libc's.
@@ -154,6 +155,7 @@ void PageRemover::carry_out(channel::Channel& channel, Orders orders, uint32_t e
   if (channel.removals.reported) {
     drop_by_moving(channel.removals, drops, first, used_end);
   } else {
+    if (channel.wanted.drops_in_pieces) shorten_runs(channel, drops, evictor);
     drop(drops, staged_at(first), bytes_of(used_end - first));
   }
   for (size_t i = first; i < end; ++i) leaving_.let_go(channel, staged_[i].ordered->slot);
@@ -188,9 +190,7 @@ size_t PageRemover::take_steps(channel::Channel& channel, Orders orders, uint32_
       const bool is_spared = must_spare(channel, step.pages) ||
                              !looks_soon_leave(address_of(step.pages.first), bytes_of(pages.size()));
       if (step.action == Action::drop && !is_spared) {
-        drops.ranges[drops.count] = {reinterpret_cast<void*>(address_of(step.pages.first)),
-                                     bytes_of(pages.size())};
-        drops.outcomes[drops.count++] = pages.data();
+        drops.set(drops.count++, address_of(step.pages.first), pages);
       } else if (step.action != Action::move || is_spared || !userfaults_->are_tied()) {
         report(pages, Outcome::stayed);
       } else {
@@ -278,6 +278,18 @@ Moved PageRemover::move_out(uintptr_t from, size_t index, size_t pages) const {
   return move_pages(staged_at(index), from, pages, [&](kernel::UffdioMove& request) {
     return sys(SYS_ioctl, stagings_userfaultfd_, kernel::kUffdioMove, &request);
   });
+}
+
+// A service that shares this core gives it up at each of its faults, and gets it back only between calls.
+// Each piece costs a TLB flush. See journal/scans-in-pieces.md.
+void PageRemover::shorten_runs(const channel::Channel& channel, Drops& drops, uint32_t evictor) {
+  for (size_t i = 0; i < drops.count; ++i) {
+    while (drops.pages_of(i).size() > kPiecePages) {
+      drop_range(drops.address_of(i), drops.pages_of(i).first(kPiecePages));
+      drops.set(i, drops.address_of(i) + bytes_of(kPiecePages), drops.pages_of(i).subspan(kPiecePages));
+      offer_core(channel, evictor);
+    }
+  }
 }
 
 // One call for all the ranges and the staging area, and since Linux 6.16 one TLB flush. It stops at a range

@@ -71,6 +71,10 @@ class PageRemover {
     std::array<iovec, channel::kOrderSteps + 1> ranges;
     std::array<channel::OrderedPage*, channel::kOrderSteps> outcomes;
 
+    void set(size_t i, uintptr_t address, Pages pages) {
+      ranges[i] = {reinterpret_cast<void*>(address), bytes_of(pages.size())};
+      outcomes[i] = pages.data();
+    }
     [[nodiscard]] uintptr_t address_of(size_t i) const {
       return reinterpret_cast<uintptr_t>(ranges[i].iov_base);
     }
@@ -89,6 +93,7 @@ class PageRemover {
   [[nodiscard]] static bool is_block(size_t first_place) { return first_place % kPlacesEach != 0; }
   void discard(channel::Channel& channel, PageRange pages);
   void migrate_in_place(const channel::Channel& channel, const channel::Order& order) const;
+  void shorten_runs(const channel::Channel& channel, Drops& drops, uint32_t evictor);
   void drop(Drops& drops, uintptr_t staged, size_t staged_bytes) const;
   void drop_by_moving(channel::Removals& removals, const Drops& drops, size_t first, size_t end);
   void move(channel::Channel& channel, Page first, size_t first_staged, Pages pages);

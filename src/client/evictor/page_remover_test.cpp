@@ -30,6 +30,7 @@ using channel::Action;
 class PageRemoverTest : public testing::Test {
  protected:
   static constexpr Page kPages = 8;
+  static constexpr Page kLongRun = 100;
 
   void SetUp() override {
     uffdio_api api{.api = UFFD_API, .features = kernel::kUffdFeatureMove};
@@ -121,9 +122,11 @@ class PageRemoverTest : public testing::Test {
 
   void report_removals() { channel_.as<channel::Channel>()->removals.reported = true; }
 
-  [[nodiscard]] std::string contents() const {
+  void drop_in_pieces() { channel_.as<channel::Channel>()->wanted.drops_in_pieces = true; }
+
+  [[nodiscard]] std::string contents(PageRange pages = {0, kPages}) const {
     std::string text;
-    for (Page i = 0; i < kPages; ++i) text += *page(i) == 0 ? '.' : *page(i);
+    for (Page i = pages.first; i < pages.end(); ++i) text += *page(i) == 0 ? '.' : *page(i);
     return text;
   }
 
@@ -132,7 +135,7 @@ class PageRemoverTest : public testing::Test {
   PageRemover remover_;
 
  private:
-  Mapping arena_ = Mapping::zeroed(kPages * kPageBytes);
+  Mapping arena_ = Mapping::zeroed(bytes_of(kPages + kLongRun));
   Mapping channel_ = Mapping::zeroed(sizeof(channel::Channel));
 };
 
@@ -150,6 +153,25 @@ TEST_F(PageRemoverTest, ALockedPageStopsNoOtherDrop) {
   lock(3);
   EXPECT_EQ(carry_out({{Action::drop, {0, 1}}, {Action::drop, {2, 3}}, {Action::drop, {6, 2}}}), "..=...");
   EXPECT_EQ(contents(), ".b.d.f..");
+}
+
+TEST_F(PageRemoverTest, DropsALongRunInPiecesAroundLockedPages) {
+  constexpr PageRange kRun{kPages, kLongRun};
+  std::memset(page(kRun.first), 'x', bytes_of(kRun.count));
+  std::string stays(kRun.count, '.');
+  for (const Page index : {40, 98}) {
+    lock(kRun.first + index);
+    stays[index] = 'x';
+  }
+  drop_in_pieces();
+  std::string before_last_call;
+  const std::string outcomes =
+      want_back_at(SYS_process_madvise, 0, {{Action::drop, {1, 1}}, {Action::drop, kRun}},
+                   [&] { before_last_call = contents(kRun); });
+  EXPECT_EQ(before_last_call, stays.substr(0, 96) + "xxxx");
+  EXPECT_EQ(contents() + contents(kRun), "a.cdefgh" + stays);
+  std::ranges::replace(stays, 'x', '=');
+  EXPECT_EQ(outcomes, "." + stays);
 }
 
 TEST_F(PageRemoverTest, DropsByMovingAroundLockedAndAbsentPages) {

@@ -23,6 +23,9 @@ struct Context : PlainContext {
     return minus_or_zero(allowance_but_for(forfeited), table.held());
   }
   void review_scanning() { scanning.set(!run.latency_class && policy.headroom() != 0); }
+  void note_thread(int thread, Instant now) {
+    if (thread != 0 && std::exchange(last_thread, thread) != thread) last_thread_since = now;
+  }
   // No reservation waits for a neighbour's cap.
   [[nodiscard]] bool is_bound_by(const PagingCap& cap) const { return cap.is_set() && !giving_way(); }
   [[nodiscard]] Instant within(const PagingCap& cap, Instant turn) const {
@@ -71,6 +74,8 @@ struct Context : PlainContext {
   Drops drops{channel.drops, table, policy, gate};
   KillNotice kill_notice{channel.kill_notice, surroundings};
   RightOfWay right_of_way;
+  int last_thread = 0;  // Whose fault was served under the lock, as a scan's are.
+  Instant last_thread_since{};
   FrameUsage usage;
   uint64_t forfeited = 0;  // Frames that go back to the cache as they come free. See Eviction::follow_quota.
   MissTimes miss_times;

@@ -374,6 +374,7 @@ Instant Eviction::evict(bool pressed, Instant now) {
       last_order_ = now;
       if (std::ranges::any_of(victims_, &Victim::dirty)) last_moves_at_ = now;
       turnover_.add(victims_.size());
+      context_.channel.wanted.drops_in_pieces = drops_in_pieces(now);
       issue_victims();
       if (is_due(now)) return now;  // One order at a time keeps the lock's holds short.
     } else if (!exhausted_ && wanted != 0 && !examiner_.is_full() &&
@@ -515,6 +516,14 @@ bool Eviction::seeks_clean_pages(Instant now) const {
   const uint64_t target = context_.frames.target();
   return outbox_.stalled(now) && (short_of_replicas() || context_.table.held() > target ||
                                   context_.free_frames() <= eviction_slack(target) / 2);
+}
+
+// Each piece's TLB flush interrupts every running thread, so this is only for a scan by one of them. Nor may
+// it slow a job whose frames a reservation waits for.
+bool Eviction::drops_in_pieces(Instant now) const {
+  constexpr Duration kAloneAfter = 100ms;
+  return context_.scanning && now - context_.last_thread_since > kAloneAfter &&
+         context_.link.urgent_reads_about(now) && !context_.giving_way();
 }
 
 // Speed matters more than which pages go first if a reservation waits, or if most are about to go.

@@ -130,6 +130,7 @@ class Eviction {
   bool take(Page page, PageState state);
   [[nodiscard]] uint64_t most_separate_drops() const;
   [[nodiscard]] bool seeks_clean_pages(Instant now) const;
+  [[nodiscard]] bool drops_in_pieces(Instant now) const;
   [[nodiscard]] bool leaves_by_block() const;
   unsigned take_neighbours(Page page, uint64_t count);
   void issue_victims();

@@ -90,6 +90,38 @@ TEST_F(ABusyProcess, StaysWithinItsQuotaIfAllPagesAreDirty) {
   EXPECT_LE(context_.table.mapped(), context_.frames.target());
 }
 
+class AScan : public ABusyProcess {
+ protected:
+  AScan() {
+    link_.set_rate(1e9);
+    context_.scanning.set(true);
+    context_.note_thread(1, now_ - 1s);
+  }
+
+  bool drops_in_pieces() {
+    take_pages([](Page /*page*/) { return false; }, /*each=*/0us);
+    return channel_.wanted.drops_in_pieces;
+  }
+};
+
+TEST_F(AScan, DropsInPiecesWhileServicesMiss) {
+  link_.note_urgent_read(now_);
+  context_.note_thread(1, now_);
+  EXPECT_TRUE(drops_in_pieces());
+}
+
+TEST_F(AScan, DropsWholeRunsOnceTheyHaveStopped) {
+  link_.note_urgent_read(now_ - 1s);
+  channel_.wanted.drops_in_pieces = true;
+  EXPECT_FALSE(drops_in_pieces());
+}
+
+TEST_F(AScan, DropsWholeRunsIfItHasSeveralThreads) {
+  link_.note_urgent_read(now_);
+  context_.note_thread(2, now_);
+  EXPECT_FALSE(drops_in_pieces());
+}
+
 // Two extents of dirty pages have been left to a child. A third was dirty at that fork too.
 class PagesLeftToAChild : public TestHost {
  protected:

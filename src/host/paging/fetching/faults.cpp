@@ -47,7 +47,10 @@ Instant Faults::serve(FaultList& faults, Errands& errands, Instant now) {
   if (!waiting_.empty() && now - waiting_.front().since > kPatienceWithForfeits && !context_.giving_way())
     context_.forfeited = 0;
   RightOfWay& right_of_way = context_.right_of_way;
-  for (const Fault& fault : faults) right_of_way.note(fault, !waiting_.empty(), now);
+  for (const Fault& fault : faults) {
+    right_of_way.note(fault, !waiting_.empty(), now);
+    context_.note_thread(fault.thread, now);
+  }
   right_of_way.review(now, [&](Page page) { return is_awaited(page, faults); });
   size_t moved_on = 0;
   for (const bool first : {true, false}) {
