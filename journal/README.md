@@ -50,6 +50,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [where-a-miss-waits](where-a-miss-waits.md) | Computing, sending and waiting, in the typical miss and in the slowest misses and queries |
 | [lost-cores](lost-cores.md) | A stand-in for a donor's readers, a poller that never rests, and keeping cores awake |
 | [who-takes-the-core](who-takes-the-core.md) | A slow query on a full host against its limit, real-time priority, and what the stand-in had cost |
+| [scans-in-pieces](scans-in-pieces.md) | A scan's evictor gives services its core between pieces, and what bounds the other cures |
 | [hint-batches](hint-batches.md) | A batch of hints is spread over both copies and several pollers |
 | [writes](writes.md) | A page that is likely to be written is mapped dirty at once |
 | [unchanged-pages](unchanged-pages.md) | A dirty page that proves unchanged is not sent, by an option that is off for what it shows donors; why changed parts are not sent alone |
