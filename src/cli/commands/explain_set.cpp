@@ -20,6 +20,7 @@ constexpr Option kRunOperand{"NAME", Type::text,
                              Form::operand};
 constexpr Option kSlowdownOption{"slowdown", Type::slowdown,
                                  "Say what reservation holds it to this, as in 1.5 or 5%", "1.1"};
+constexpr std::string_view kTooEarly = "{} has an earlier release, which knows no {}";
 
 // Sends `request` to the one host that has the run.
 Result<Json> ask_about_run(const Settings& settings, Json request,
@@ -131,7 +132,9 @@ Result<int> set(const Invocation& call) {
   const auto reply = ask_about_run(settings, request, Duration::max());
   FARFENCE_TRY(reply);
   if (request.value("slowdown_thousandths", 0) != 0 && !reply->contains("goal"))
-    return fail("{} has an earlier release, which knows no --slowdown", text_of(*reply, "host"));
+    return fail(kTooEarly, text_of(*reply, "host"), "--slowdown");
+  if (request.contains("look_ahead") && !reply->contains("looks"))
+    return fail(kTooEarly, text_of(*reply, "host"), "--look-ahead");
   say(fmt::format("Changed {} on {}.", settings.get("NAME"), text_of(*reply, "host")));
   return 0;
 }
@@ -144,6 +147,8 @@ Result<int> is_warm(const Invocation& call) {
     const Result<Json> run = ask_about_run(call.settings, {{"command", "explain"}});
     if (run && run->contains("ended_seconds_ago") && clock_now() >= deadline)
       return fail("'{}' has ended", text_of(*run, "name"));
+    if (run && !run->contains("ended_seconds_ago") && !run->contains("warm"))
+      return fail(kTooEarly, text_of(*run, "host"), "warming");
     const bool warm = run && run->value("warm", false);
     if (!warm && clock_now() < deadline) continue;
     FARFENCE_TRY(run);
