@@ -1,4 +1,4 @@
-# `mremap` beside a child can fail with `EBUSY`
+# `mremap` beside a child can fail with `EBUSY` (open)
 
 **Found by** a model that compared [the fix of a lost read](mremap-after-fork-loses-a-read.md) with 0.6.1, under which both cases below worked.
 
