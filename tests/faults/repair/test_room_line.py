@@ -55,6 +55,6 @@ def test_a_wait_that_is_in_vain_ends_with_the_cause(make_rig):
     assert late.returncode == 125 and "waited 1.5 s for room in vain" in late.stderr and '"holder"' in late.stderr
     assert rig.node("host0")["refusals"]["capacity"] == 1
     huge = rig.run(["true"], check=False, reserve_room="1G", wait_for_room="1h")
-    assert huge.returncode == 125 and "cannot reserve room for 1 GiB" in huge.stderr
+    assert huge.returncode == 125 and "no wait would help: cannot reserve room for 1 GiB" in huge.stderr
     sizeless = rig.run(["true"], check=False, wait_for_room="1h")
     assert sizeless.returncode == 2 and "give --reserve-room" in sizeless.stderr

@@ -42,7 +42,9 @@ RoomLine::Outcome RoomLine::join(const channel::Hello& hello, int pid, Instant n
                                          : fmt::format("{} runs are ahead of it", place.ahead);
   if (place.is_to_try || (is_over && place.ahead == 0) || outlook == never) {
     Outcome outcome = admit();
-    if (!lacks_room(outcome) || outlook_(size) == never) {
+    const bool is_too_large = lacks_room(outcome) && outlook_(size) == never;
+    if (is_too_large) outcome.error().reason.insert(0, "the fleet is too small, so no wait would help: ");
+    if (!lacks_room(outcome) || is_too_large) {
       leave(hello.token);
       return outcome;
     }
