@@ -94,3 +94,8 @@ This is one quiet run, in which the unchanged product had 993.
 - **On the busy machine, the kernel does not move a preempted thread.** One that `--busy` preempts waits 2.7 ms at the median, and a whole theft takes 3.2. Native services wait 2.8-3.2 too, with 21 cores idle.
   We had guessed that our pollers hide such a core from the load balancer, but a busy loop beside native services changed nothing. Their p99 escapes only because their queries are short: they were preempted a fifth as often.
   Those were single runs with 0.9-1.4 cores stolen. Moving every waiting thread by its affinity gave 2,318 against 5,062, and [cannot be the default](threads-without-a-core.md#why-it-is-not-the-default).
+
+## Read misses are still slower than 0.6.1's
+
+[That loss](figures-after-goals.md) is still untraced. It needs no crowd: with `bench misses --threads 3 --writes 0 --size 256M`, on ten cores of a loaded Zen 4 guest, the median miss took 56, 55, 56 and 53 µs against 53, 51, 53 and 51, in turn.
+The hypervisor stole 0.3-1.9 cores, and more from the new build in three pairs. Profiles there could not be compared, since 0.6.1 had stopped polling.
