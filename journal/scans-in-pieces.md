@@ -5,7 +5,7 @@
 **Outcome.** The miss p99 is a fifth shorter, and the query p99 by 5-10%. **The target of twice native is still missed, at about seven times.** Nothing was gained on a busy machine.
 
 **Method.** The guests had 32 Zen 3 vCPUs and Linux 6.18, and ran nothing else. The link is **simulated**, and times are µs. Rivals took shuffled turns of 80-120 ms within one run of `bench full-host --warm-up 4`,
-and had 2-5 s each. Rivals that should not differ still do so by about 4% in a quiet run. The branch `tail-lab-2` has the scratch code, and each series in `lab`.
+and had 2-5 s each. Rivals that should not differ still do so by about 4% in a quiet run. The commit "Keep the rivals of dropping in pieces" has the scratch code, and each series.
 
 ## The cause
 

@@ -148,5 +148,6 @@ We logged both of the kernel's counts in about 18,000 readings, at a load of 130
 The greater of the two was more than five pages under the floor only in readings of 39 ms or more, where 3 is usual. None was under the reservation, so **the cause is inferred.** Reading the counter before the walk too gained nothing.
 
 A shortfall had to show in two readings in a row. It must now show in two that took under 20 ms, or in twenty of any length. With the floor put 160 pages under the reservation, the new rule failed 8 of 12 runs and the old one 7. At 32 under, they failed 2 and none.
+A model that had not written it found the new rule the same while readings are quick, and weaker while all are slow: a dip must then last twenty readings. The check of each eviction is unchanged.
 
 At a load of 280 the same test failed once in 20 runs in another way. The first service's reservation had not come free after 3 s, so the second was refused. A start waits 2 s for an ended run to be cleared away. That was not traced further.
