@@ -14,7 +14,7 @@ PORT_OFFSET = 1000  # From a donor's own port.
 SIZES = struct.Struct("!II")
 BLOCK = 256 << 10
 STREAMS = 4
-SECONDS = 5  # For each of the three measurements.
+PATIENCE = 5
 
 
 class Answer(socketserver.StreamRequestHandler):
@@ -44,7 +44,7 @@ def serve(address):
 def exchanges(donor, sent, wanted, rest, until):
     """The seconds that each took."""
     times = []
-    with contextlib.suppress(OSError), socket.create_connection(beside(donor), SECONDS) as connection:
+    with contextlib.suppress(OSError), socket.create_connection(beside(donor), PATIENCE) as connection:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         answers = connection.makefile("rb")
         while (began := time.time()) < until:
@@ -55,14 +55,14 @@ def exchanges(donor, sent, wanted, rest, until):
     return times
 
 
-def measure(donors, start):
-    """The round trip of a page on idle links, and then this host's bytes a second each way."""
+def measure(donors, start, seconds):
+    """The round trip of a page on idle links, and then this host's bytes a second each way. Each takes those seconds."""
     def everywhere(turn, *what):
         with ThreadPoolExecutor(STREAMS) as pool:
-            return sum(pool.map(lambda donor: exchanges(donor, *what, start + turn * SECONDS),
+            return sum(pool.map(lambda donor: exchanges(donor, *what, start + turn * seconds),
                                 random.choices(donors, k=STREAMS)), [])
 
     cuts = statistics.quantiles(everywhere(1, 0, 4096, 0.04) or [0, 0], n=100)
     return {"round_trip_p50_ms": cuts[49] * 1e3, "round_trip_p99_ms": cuts[98] * 1e3,
-            "sent": len(everywhere(2, BLOCK, 1, 0)) * BLOCK / SECONDS,
-            "received": len(everywhere(3, 0, BLOCK, 0)) * BLOCK / SECONDS}
+            "sent": len(everywhere(2, BLOCK, 1, 0)) * BLOCK / seconds,
+            "received": len(everywhere(3, 0, BLOCK, 0)) * BLOCK / seconds}

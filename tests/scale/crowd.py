@@ -15,11 +15,11 @@ PATIENCE = 600
 class Program:
     """`farfence bench workload KIND` under `farfence run`. It reads all its memory back before it ends."""
 
-    def __init__(self, socket, terms, kind, **options):
+    def __init__(self, socket, terms, kind, command=FARFENCE, **options):
         self.output = tempfile.NamedTemporaryFile("w+")
         workload = flags(duration="24h", json=True, timeline=True, sleep=True, reread=True, **options)
-        self.process = subprocess.Popen([FARFENCE, "run", *flags(socket=socket, attach="at-once", **terms), "--",
-                                         FARFENCE, "bench", "workload", kind, *workload], stdout=self.output)
+        self.process = subprocess.Popen([command, "run", *flags(socket=socket, attach="at-once", **terms), "--",
+                                         command, "bench", "workload", kind, *workload], stdout=self.output)
 
     def __enter__(self):
         return self

@@ -38,14 +38,21 @@ def thread_rates(pids, seconds):
             for name, sums in rates.items() if sums["cores"] + sums["queued"] > 0.002}
 
 
+def core_seconds(cores=("",)):
+    """How long those cores, or else all, have been busy, in the kernel, and kept from the machine by its hypervisor."""
+    rows = {name: ticks for name, *ticks in map(str.split, Path("/proc/stat").read_text().splitlines())}
+    user, nice, system, _idle, _waiting, interrupts, soft, stolen = (
+        sum(int(rows[f"cpu{core}"][column]) for core in cores) / TICKS for column in range(8))
+    kernel = system + interrupts + soft
+    return {"busy": user + nice + kernel, "kernel": kernel, "stolen": stolen}
+
+
 def machine_cpu_seconds():
-    user, nice, system, _idle, _waiting, interrupts, soft = map(int, Path("/proc/stat").read_text().split()[1:8])
-    return (user + nice + system + interrupts + soft) / TICKS
+    return core_seconds()["busy"]
 
 
 def stolen_seconds():
-    """What the hypervisor has kept from this machine's processors."""
-    return int(Path("/proc/stat").read_text().split()[8]) / TICKS
+    return core_seconds()["stolen"]
 
 
 def kernel_bytes(pid, field):
