@@ -219,6 +219,7 @@ class UdpCallerPort final : public CallerPort, Gate {
       if (traffic_of(got->lane) == Traffic::control) return reply;
       reply.arrived = got->arrived;
       reply.transit = Duration(static_cast<int32_t>(stamp_of(got->arrived) - got->stamp_ns));
+      note_transit(*got, reply.transit);
       if (traffic_of(got->lane) == Traffic::bulk) reply.queued = measure(*got, reply.transit);
       if (got->purpose != Purpose::ping_echo) return reply;
     }
@@ -292,8 +293,8 @@ class UdpCallerPort final : public CallerPort, Gate {
 
   void send_now(Route& route, Traffic traffic, Bytes head, Bytes payload) {
     std::atomic<bool>& narrow = route.session->path.narrow;
-    const bool probing =
-        (route.missed.on_request() || narrow) && route.session->probes.take_turn(clock_now());
+    const bool probing = (route.missed.on_request(route.session->delay) || narrow) &&
+                         route.session->probes.take_turn(clock_now());
     if (probing) narrow = true;
     const Purpose purpose = narrow ? Purpose::narrow_request : Purpose::request;
     Outbound message = next_message(route, traffic, purpose, head, payload);
@@ -301,7 +302,7 @@ class UdpCallerPort final : public CallerPort, Gate {
     if (OwnHistory* history = route.history_of(traffic)) message.step = history->next_step();
     send_from(socket_for(route, traffic), link_, route, message);
     if (message.to != route.listener && route.probe_at == kNever) {
-      route.probe_at = clock_now() + kProbeAfter;
+      route.probe_at = clock_now() + kProbeAfter + route.session->delay.allowance();
       chase_at_ = std::min(chase_at_, route.probe_at);
     }
     if (probing) probe_path(route);
@@ -329,6 +330,12 @@ class UdpCallerPort final : public CallerPort, Gate {
     const size_t bytes =
         wire_bytes(request.head.size() + request.payload.size(), route.session->path.usable_bytes());
     request.echo = caller_.gauge().on_request_sent(route.session->transits, bytes, now);
+  }
+
+  void note_transit(const Delivery& reply, Duration transit) {
+    const auto found = seat_.by_session.find(reply.session);
+    if (found != seat_.by_session.end() && transit >= Duration::zero())
+      found->second->session->delay.on_reply(transit);
   }
 
   // Returns the time that it spent in queues.

@@ -71,18 +71,38 @@ class PathProbes {
   std::atomic<bool> crowded_ = false;  // Since the last probe.
 };
 
+// How much longer a caller waits before it takes a reply for missing, because replies have lately been so
+// long on their way. What it sends then would add to a queue: journal/calm-on-separate-machines.md. Safe for
+// any thread: a lost race costs one reply's news.
+class PathDelay {
+ public:
+  void on_reply(Duration transit) {
+    const Duration before = delay_.load(std::memory_order_relaxed);
+    const Duration after = std::min(std::max(transit, before - (before - transit) / 16), kLongest);
+    // The threads of a prompt path only read it.
+    if (std::max(before, after) >= kShortest) delay_.store(after, std::memory_order_relaxed);
+  }
+  [[nodiscard]] Duration allowance() const { return 2 * delay_.load(std::memory_order_relaxed); }
+
+ private:
+  static constexpr Duration kShortest = 500us;
+  static constexpr Duration kLongest = 100ms;  // A real fault must still be found well within a second.
+
+  std::atomic<Duration> delay_{};
+};
+
 // Notices that one port's requests to one listener go unanswered. It relies on their being sent again, and
 // reads no clock while each is answered before the next.
 class MissedReplies {
  public:
   // Call it before each request.
-  bool on_request() {
+  bool on_request(const PathDelay& delay) {
     bool missed = false;
     if (answered_ != asked_) {
       if (const Instant now = clock_now(); now >= review_at_) {
         missed = answered_ < expected_;
         answered_ = std::max(answered_, std::exchange(expected_, asked_));
-        review_at_ = now + kPatience;
+        review_at_ = now + kPatience + delay.allowance();
       }
     }
     ++asked_;

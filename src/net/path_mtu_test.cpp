@@ -67,6 +67,31 @@ TEST(PathMtu, MessagesAreCutToFitAndIpNeverFragments) {
   }).join();
 }
 
+TEST(PathDelay, FollowsALongQueueAtOnceAndIsForgottenWithIt) {
+  PathDelay delay;
+  delay.on_reply(100us);
+  EXPECT_EQ(delay.allowance(), 0ms);
+  delay.on_reply(40ms);
+  EXPECT_EQ(delay.allowance(), 80ms);
+  delay.on_reply(2s);
+  EXPECT_EQ(delay.allowance(), 200ms);
+  for (int reply = 0; reply < 100; ++reply) delay.on_reply(100us);
+  EXPECT_LT(delay.allowance(), 1ms);
+}
+
+TEST(MissedReplies, OneThatIsNoLaterThanUsualIsNotMissed) {
+  for (const Duration usual : {0ms, 100ms}) {
+    PathDelay delay;
+    delay.on_reply(usual);
+    MissedReplies replies;
+    const Instant began = clock_now();
+    replies.on_request(delay);
+    replies.on_request(delay);
+    while (!replies.on_request(delay)) std::this_thread::sleep_for(1ms);
+    EXPECT_GE(clock_now() - began, 2 * usual);
+  }
+}
+
 TEST(PathProbes, APathWithALongQueueIsNarrowOnlyForAPartOfTheTime) {
   constexpr Duration kRoundTrip = 100ms;
   PathProbes probes;

@@ -38,6 +38,7 @@ struct CallerSession : Session {
   const ListenersPorts ports;
   std::atomic<bool> lost = false;  // By the listener.
   PathProbes probes;
+  PathDelay delay;
   Transits transits;
 };
 

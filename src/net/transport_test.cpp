@@ -150,6 +150,17 @@ void restart_and_send(Traffic traffic) {
 TEST(Transport, ARestartedListenerCostsOneUrgentRequest) { restart_and_send(Traffic::urgent); }
 TEST(Transport, ARestartedListenerCostsOneBulkRequest) { restart_and_send(Traffic::bulk); }
 
+TEST(Transport, AListenerBehindALongDelayIsNotAskedAtEachRequestWhetherItHasRestarted) {
+  EchoServer server;
+  TestCaller client({.latency = 50ms});
+  ASSERT_TRUE(client.call(server, make_message(8), Traffic::bulk));
+  const auto port = client.caller->open_port().value();
+  const Instant began = clock_now();
+  port->send(server.address(), Traffic::bulk, make_message(8), {});
+  EXPECT_GE(port->next_due(), began + 50ms);
+  EXPECT_LT(port->next_due(), clock_now() + 250ms);
+}
+
 TEST(Transport, TheLatestRequestsWaitForAListenerThatStartsLate) {
   auto server = std::make_unique<EchoServer>();
   const Address address = server->address();
