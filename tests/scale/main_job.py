@@ -13,6 +13,7 @@ import collections
 import contextlib
 import itertools
 import json
+import math
 import os
 import random
 import signal
@@ -29,10 +30,10 @@ from crowd import Program
 from local_cluster import FARFENCE, MiB, children_of, farfence
 from usage import core_seconds, thread_times
 
-# Each phase's seconds. A host that is still in the one before starts late.
-MAIN = {"links": 17, "join": 15, "fill": 50, "calm": 30, "scans": 55, "overload": 40, "recovery": 40, "death": 60,
-        "check": 30}
-UPGRADE = {"join": 15, "fill": 50, "calm": 10, "upgrade": 90, "recovery": 20, "check": 30}
+# Each phase's seconds. A host that is still in the one before starts late, or leaves it out.
+MAIN = {"links": 14, "join": 18, "fill": 70, "calm": 25, "scans": 60, "overload": 30, "recovery": 50, "death": 80,
+        "check": 35}
+UPGRADE = {"join": 15, "fill": 55, "calm": 5, "upgrade": 75, "recovery": 12, "check": 33}
 FAULT_AFTER = 10  # Seconds into the phase of the death or the upgrade.
 SERVICES = [(4, 16, 200), (32, 8, 10)]  # How many, their MiB, and their queries a second.
 SCANS, REWRITERS, SCAN_MIB = 12, 3, 12
@@ -89,7 +90,7 @@ class Node:
         self.phases = dict(zip(lengths, itertools.pairwise(moments)))
         self.end = self.phases["check"][1]
         self.command = args.earlier / "bin" / "farfence" if args.earlier else FARFENCE
-        self.log, self.daemon, self.programs = tempfile.TemporaryFile("a+"), None, []
+        self.log, self.daemon, self.programs, self.ending = tempfile.TemporaryFile("a+"), None, [], set()
 
     def start_daemon(self):
         self.daemon = subprocess.Popen([self.command, self.args.role, "--listen", self.args.listen, *self.words],
@@ -143,7 +144,8 @@ class Node:
 
     def poll(self):
         status = json.loads(self.ask("status", "--json").stdout or "{}")
-        keys = "single_copy_bytes", "repaired_bytes_total", "service_wait_seconds", "saturated_seconds"
+        keys = ("single_copy_bytes", "repaired_bytes_total", "service_wait_seconds", "saturated_seconds",
+                "link_bytes_per_second")
         hosts = {host["name"]: {key: host[key] for key in keys}
                  | {"donors_up": sum(donor["state"] == "up" for donor in host["donors"])}
                  | {key: sum(each[key] for each in host["partitions"] + host["ended"])
@@ -177,40 +179,39 @@ class Node:
         self.programs.append(program)
         return program
 
-    def await_all(self, programs, is_done=lambda _: False):
-        """When the last was done or had ended, or None."""
-        while time.time() < self.end:
+    def await_all(self, programs, is_done):
+        """When the last was done or had ended, or None. The check begins on time, whatever is unfinished."""
+        deadline = min(moment for moment in (*self.phases["check"], math.inf) if moment > time.time())
+        while time.time() < min(deadline, self.end):
             if not (programs := [each for each in programs if each.process.poll() is None and not is_done(each)]):
                 return time.time()
             time.sleep(0.2)
         return None
 
     def finish(self, programs):
-        for program in programs:
-            program.process.terminate()
-        return self.await_all(programs)
-
-    def scan(self):
+        """Each is told to end once it is warm, and then reads all its memory back."""
         def end_when_warm(program):
-            if has_printed(program) and program not in ending:
-                ending.add(program)
+            if has_printed(program) and program not in self.ending:
+                self.ending.add(program)
                 program.process.terminate()
 
-        ending = set()
-        return self.await_all([self.start_scan(index < REWRITERS) for index in range(SCANS)], end_when_warm)
+        return self.await_all(programs, end_when_warm)
+
+    def scan(self):
+        return self.finish([self.start_scan(index < REWRITERS) for index in range(SCANS)])
 
     def overload(self, until):
         programs = [self.start_service(SCAN_MIB, rate=0) if index < UNPACED_SERVICES else self.start_scan(True)
                     for index in range(SCANS)]
         self.hog_cores(until)
-        return self.await_all(programs, has_printed) and self.finish(programs)  # A signal may kill one that starts.
+        return self.finish(programs)
 
     def host(self):
         links, services, spans = None, [], {}
         for phase, (start, end) in self.phases.items():
             sleep_until(start)
-            if (began := time.time()) >= self.end:
-                break
+            if (began := time.time()) >= end:
+                continue
             if phase == "links":
                 links = bare_links.measure(self.args.donors, start, 0.3 * (end - start))
             elif phase == "join":
@@ -227,7 +228,7 @@ class Node:
                 threading.Thread(target=self.upgrade_daemon, args=[began], daemon=True).start()
                 spans[phase] = began, self.scan()
             elif phase == "check":
-                spans[phase] = began, self.finish(services)
+                spans[phase] = began, self.finish(self.programs)
         sleep_until(self.end)
         lines = [program.lines() for program in self.programs]
         totals = [line for each in lines for line in each if "ended" not in line]

@@ -20,7 +20,7 @@ from pathlib import Path
 import numpy as np
 from main_job import FAULT_AFTER, FIGURES, LEAST_BYTES, MiB
 
-VERDICT = re.compile(r"\[(.*?)\] \[info\] donor (\S+) is (?!up|stopping)(\D+)")
+VERDICT = re.compile(r"\[(.*?)\] \[info\] donor (\S+) is (\D+)")
 
 
 def spread(values):
@@ -52,9 +52,19 @@ class Run:
         self.phases, self.polls = self.watcher["phases"], self.watcher["polls"]
         self.death = self.phases.get("death", [math.inf])[0] + FAULT_AFTER
         self.links = [host["links"] for host in self.hosts.values() if host["links"]]
-        self.false_alarms = [
-            (moment, found[3].strip()) for host in self.hosts.values() for found in map(VERDICT.match, host["log"])
-            if found and not self.is_dead(found[2], moment := datetime.datetime.fromisoformat(found[1] + "Z").timestamp())]
+        self.false_alarms = [alarm for host in self.hosts.values() for alarm in self.false_alarms_in(host["log"])]
+
+    def false_alarms_in(self, log):
+        """When the host said what of which donor, unless that had died or said that it stops."""
+        stopping = set()
+        for stamp, donor, word in (found.groups() for found in map(VERDICT.match, log) if found):
+            moment = datetime.datetime.fromisoformat(stamp + "Z").timestamp()
+            if word == "stopping":
+                stopping.add(donor)
+            elif word == "up":
+                stopping.discard(donor)
+            elif donor not in stopping and not self.is_dead(donor, moment):
+                yield moment, donor, word.strip()
 
     def is_dead(self, donor, moment):
         return moment > self.death and self.donors.get(donor, {}).get("dies")
@@ -64,7 +74,7 @@ class Run:
         def flat(report):
             return {f"{key}.{part}".strip("."): total for key, value in report.items()
                     for part, total in (value.items() if isinstance(value, dict) else [("", value)])
-                    if key not in ("single_copy_bytes", "donors_up", "committed_bytes")}
+                    if key not in ("single_copy_bytes", "donors_up", "committed_bytes", "link_bytes_per_second")}
 
         return [{"time": poll["time"], **flat(poll[kind][name])} for poll in self.polls if name in poll[kind]]
 
@@ -102,9 +112,13 @@ class Run:
         """What the hosts and the commands made of the fleet meanwhile."""
         polls, statuses, consents = ([look for look in self.watcher[name] if start <= look["time"] < end]
                                      for name in ("polls", "status", "ok-to-stop"))
-        return {"false_alarms": collections.Counter(word for moment, word in self.false_alarms if start <= moment < end),
+        alarms = [(donor, word) for moment, donor, word in self.false_alarms if start <= moment < end]
+        return {"false_alarms": collections.Counter(word for _, word in alarms),
+                "most_blamed": collections.Counter(donor for donor, _ in alarms).most_common(8),
                 "single_copy_mib": spread(sum(host["single_copy_bytes"] for host in poll["hosts"].values()) / MiB
                                           for poll in polls),
+                "link_mbit": spread(host.get("link_bytes_per_second", 0) / 125e3 for poll in polls
+                                    for host in poll["hosts"].values()),
                 "polls": len(polls), "fewest_hosts": min((len(poll["hosts"]) for poll in polls), default=None),
                 "problems": collections.Counter(code for poll in polls for code in dict(poll["problems"])),
                 "status_seconds": spread(look["took"] for look in statuses),
