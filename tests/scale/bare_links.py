@@ -56,7 +56,7 @@ def exchanges(donor, sent, wanted, rest, until):
 
 
 def measure(donors, start, seconds):
-    """The round trip of a page on idle links, and then this host's bytes a second each way. Each takes those seconds."""
+    """The round trip of a page on idle links, and then this host's bytes a second each way, each for so long."""
     def everywhere(turn, *what):
         with ThreadPoolExecutor(STREAMS) as pool:
             return sum(pool.map(lambda donor: exchanges(donor, *what, start + turn * seconds),

@@ -18,7 +18,6 @@ import os
 import random
 import signal
 import subprocess
-import sys
 import tempfile
 import threading
 import time
@@ -67,10 +66,12 @@ class Meter(threading.Thread):
 
     def sample(self):
         for pid, kind in self.kinds.copy().items():
-            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            try:
                 supervised = children_of(pid) if kind == "daemon" else []
                 for (tid, name), times in thread_times([pid, *supervised]).items():
-                    self.threads[tid] = "evictors" if name in EVICTORS else kind, times
+                    self.threads[pid, tid] = "evictors" if name in EVICTORS else kind, times
+            except (FileNotFoundError, ProcessLookupError):
+                del self.kinds[pid]  # Before another thread gets its number.
         totals = collections.Counter(core_seconds(os.sched_getaffinity(0)))
         for kind, (running, queued, _) in self.threads.values():
             totals.update({kind: running, f"{kind}_queued": queued})
@@ -258,7 +259,7 @@ def main():
     parser.add_argument("--begin", type=float, required=True, help="as `date +%%s`")
     parser.add_argument("--listen", help="the daemon's address")
     parser.add_argument("--socket", default="/run/farfence/host.sock", help="the host daemon's")
-    parser.add_argument("--donors", nargs="+", help="a host measures its links to them; the watcher asks about the last")
+    parser.add_argument("--donors", nargs="+", help="for the links, and the last for `ok-to-stop`")
     parser.add_argument("--dies", action="store_true")
     parser.add_argument("--starves", action="store_true", help="this donor is short of cores in the overload too")
     parser.add_argument("--earlier", type=Path, help="the build to upgrade from")

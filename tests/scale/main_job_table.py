@@ -63,7 +63,7 @@ class Run:
                 stopping.add(donor)
             elif word == "up":
                 stopping.discard(donor)
-            elif donor not in stopping and not self.is_dead(donor, moment):
+            elif word != "sound" and donor not in stopping and not self.is_dead(donor, moment):
                 yield moment, donor, word.strip()
 
     def is_dead(self, donor, moment):
@@ -106,7 +106,8 @@ class Run:
         least = self.links and max(size / statistics.mean(link[way] for link in self.links)
                                    for way, size in LEAST_BYTES[phase].items())
         return spans, {"began": len(took), "finished": sum(map(math.isfinite, took.values())), "least_seconds": least,
-                       "seconds": seconds, "last_tenth": self.shares("hosts", {name: spans[name] for name in last_tenth})}
+                       "seconds": seconds,
+                       "last_tenth": self.shares("hosts", {name: spans[name] for name in last_tenth})}
 
     def calm(self, start, end):
         """What the hosts and the commands made of the fleet meanwhile."""
@@ -133,9 +134,10 @@ class Run:
                 "donors": self.shares("donors", {name: usual for name in self.donors if not self.is_dead(name, end)})}
 
     def repair(self):
-        """When each host that lost a copy was first seen with no single one again."""
+        """When each host that lost a copy was first seen with no single one again, which may be never."""
         times = {}
-        for poll, following in itertools.pairwise(poll for poll in self.polls if poll["time"] > self.death):
+        polls = [poll for poll in self.polls if poll["time"] > self.death]
+        for poll, following in itertools.pairwise([*polls, {"time": math.inf}]):
             for name, host in poll["hosts"].items():
                 if host["single_copy_bytes"] and times.get(name, poll["time"]) == poll["time"]:
                     times[name] = following["time"]
