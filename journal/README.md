@@ -207,6 +207,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [split-by-job](split-by-job.md) | The partition, the extent map and the commands are split by job, and by locking rule |
 | [one-release-back](one-release-back.md) | An upgrade without a stop is from the release before only |
 | [upgrade-to-0.4](upgrade-to-0.4.md) | The upgrade from 0.3.0, as it was checked |
+| [upgrade-to-0.7](upgrade-to-0.7.md) | The upgrade from 0.6.1, earlier stores, and a new user's trial of 0.7.0 |
 
 ## Tests
 
