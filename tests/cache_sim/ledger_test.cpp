@@ -304,6 +304,29 @@ TEST_F(LedgerTest, StandingReservationWaitsForItsService) {
   }
 }
 
+TEST_F(LedgerTest, ServiceKeepsItsFramesWhileANewDaemonEntersItsPages) {
+  constexpr uint32_t kPages = kFrames * 3 / 4;
+  channel::RunSpec unreserved = spec("service");
+  unreserved.run_class = channel::Class::latency;
+  const auto run = cache_->reopen_run(unreserved, {}, now_);
+  host::MemberRecord record{};
+  const host::Membership service = run->join(0, kPages, record, [] {}, now_);
+  host::FrameUsage usage{.held = kPages, .mapped = kPages};
+  service.frames->report(usage);
+  service.frames->take_over();
+  for (int job = 0; job < 3; ++job) start(open(spec("job")), kFrames);
+
+  for (Page page = 0; page < kPages;) {
+    for (const Page end = page + (kPages / 4); page < end; ++page)
+      service.policy->admit(page, host::Arrival::fresh);
+    usage.total_admitted = page;
+    usage.is_rebuilding = page < kPages;
+    service.frames->report(usage);
+    run_for(50ms);
+    EXPECT_GE(service.frames->target(), kPages) << page;
+  }
+}
+
 TEST_F(LedgerTest, ServiceBehindWrappersOwnsTheWholeReservation) {
   const auto run = open(spec("service", 8000, 8000));
   start(run, 40);

@@ -105,6 +105,7 @@ void Account::report(const FrameUsage& usage) {
   gauge_.set_written(usage.written);
   if (usage.has_assistants) gauge_.note_assistants();
   total_admitted_.store(usage.total_admitted, std::memory_order_relaxed);
+  has_entered_pages_.store(usage.total_admitted != 0 && !usage.is_rebuilding, std::memory_order_release);
   total_written_.store(usage.total_written, std::memory_order_relaxed);
   total_misses_.store(usage.total_misses, std::memory_order_relaxed);
   total_stall_.store(usage.total_stall, std::memory_order_relaxed);
@@ -132,13 +133,19 @@ std::unique_ptr<PagePolicy> Account::make_policy() {
   return policy;
 }
 
+void Account::classify(Instant now, const Gauge::Trust& trust) {
+  const bool has_entered_pages = has_entered_pages_;  // Before the gauge counts them.
+  if (books_.ledger.fenced()) gauge_.classify(now, trust);
+  is_measured_ = inherited_ == 0 || has_entered_pages;
+}
+
 void Account::update_member() {
   const RunEntry& run = *member_.run;
   has_headroom_to_fill_ = member_.is_copy() && run.stated_headroom != 0 && member_.demand <= member_.target &&
                           sum_of(run.members, [&](const Member& one) {
                             return run.is_relative(one) ? one.used() : 0;
                           }) < run.stated_headroom;
-  if (inherited_ > 0 && total_admitted_ == 0) return;  // Its partition is still entering those pages.
+  if (!is_measured_) return;
   member_.scanning = gauge_.behaviour() == Behaviour::scanning;
   member_.filling = gauge_.behaviour() == Behaviour::filling;
   // Pinned pages are queued again for each try at evicting them, which shows no use.

@@ -66,6 +66,8 @@ class Account final : public FrameAccount {
   // Zero unless it is doing so.
   [[nodiscard]] uint64_t warming_to() const { return warm_to_; }
 
+  // For each tick.
+  void classify(Instant now, const Gauge::Trust& trust);
   // Tells the ledger what has been measured. Needs its lock.
   void update_member();
 
@@ -125,6 +127,10 @@ class Account final : public FrameAccount {
   std::atomic<Duration> total_stall_;
   std::atomic<Duration> total_beside_misses_;
   std::atomic<Duration> total_at_any_size_;
+  // A partition enters the pages that it was born with, or took over, bit by bit. A count that is made
+  // meanwhile would cost it the rest.
+  std::atomic<bool> has_entered_pages_;
+  bool is_measured_ = false;
   std::atomic<bool> has_headroom_to_fill_;
   std::atomic<uint64_t> warm_to_;
   std::atomic<uint64_t> warmings_;

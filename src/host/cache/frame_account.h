@@ -26,6 +26,7 @@ struct FrameUsage {
   Duration total_beside_misses{};
   Duration total_at_any_size{};
   bool has_assistants = false;  // Further evictors, whose processor time passes for the program's.
+  bool is_rebuilding = false;   // After a restart. The policy does not know all its pages yet.
 };
 
 enum class Overdraft : uint8_t {

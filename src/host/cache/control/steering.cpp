@@ -60,10 +60,10 @@ void Steering::remove(const SteeredRun& run) {
 
 bool Steering::tick(Instant now) {
   now_ = now;
+  for (const SteeredRun& steered : runs_) {
+    for (Account* account : steered.accounts) account->classify(now, steered.trust);
+  }
   if (books_.ledger.fenced()) {
-    for (const SteeredRun& steered : runs_) {
-      for (Account* account : steered.accounts) account->gauge().classify(now, steered.trust);
-    }
     if (now - step_start_ >= Goal::kStep) take_step(now);
     if (now - epoch_start_ >= controller_.epoch()) end_epoch(now);
   }

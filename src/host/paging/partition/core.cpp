@@ -54,6 +54,7 @@ void PartitionCore::publish(Instant now) {
   context.usage.stuck = context.table.stuck();
   context.usage.in_outbox = context.table.count(PageState::outbox);
   context.usage.has_assistants = context.channel.assistants != 0 || context.channel.wanted.returner != 0;
+  context.usage.is_rebuilding = !is_rebuilt();
   context.usage.locked = context.channel.locked_pages;
   context.usage.total_written = context.write_protect_faults;
   context.usage.written = context.table.written_pages();
