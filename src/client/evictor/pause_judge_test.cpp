@@ -2,10 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <map>
-
-#include "client/evictor/pauses.h"
-
 namespace farfence::client {
 namespace {
 
@@ -59,25 +55,6 @@ TEST_F(PauseJudgeTest, ThreadsThatRunOnAreSeldomAskedToPause) {
 
 TEST_F(PauseJudgeTest, ShortOrdersAreLeftToAssistants) {
   EXPECT_LT(run({.moves_in_order = 16, .orders_get_pauses = false}), 0.1);
-}
-
-TEST(PausesTest, ManyMovesAreSharedEvenlyAmongShortPauses) {
-  using MovesByEdges = std::map<uint32_t, size_t>;
-  const auto make = [](size_t count) {
-    constexpr uint32_t kRun = 64;  // Pages. Such moves are not timed.
-    Pauses pauses;
-    channel::Pause pause{.wanted = true};
-    MovesByEdges made;
-    {
-      Pauses::Moves moves(pauses, pause, count);
-      for (size_t move = 0; move < count; ++move) moves.time(kRun, [&] { ++made[pause.edges]; });
-    }
-    EXPECT_EQ(pause.edges % 2, 0);
-    return made;
-  };
-  EXPECT_EQ(make(10), (MovesByEdges{{0, 10}}));
-  EXPECT_EQ(make(60), (MovesByEdges{{1, 60}}));
-  EXPECT_EQ(make(160), (MovesByEdges{{1, 80}, {3, 80}}));
 }
 
 }  // namespace

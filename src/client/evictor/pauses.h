@@ -16,9 +16,9 @@ class Pauses {
    public:
     Moves(Pauses& pauses, channel::Pause& pause, size_t count) : pauses_(pauses), pause_(pause) {
       if (count < kLeastMoves || !pause.wanted) return;
-      const size_t parts = (count + kMostMoves - 1) / kMostMoves;
-      moves_each_ = (count + parts - 1) / parts;
-      begin_pause();
+      // Two evictors that moved at once would interrupt each other.
+      for (uint32_t edges = 0; (edges = pause.edges.fetch_or(1)) % 2 != 0;) sleep_while(pause.edges, edges);
+      paused_ = in_pause_ = true;
     }
     Moves(const Moves&) = delete;
 
@@ -33,35 +33,16 @@ class Pauses {
     }
 
     void time(uint32_t pages, const auto& move) {
-      if (in_pause_ && moves_left_ == 0) let_threads_run();
-      if (in_pause_) --moves_left_;
       const uint64_t began = __rdtsc();
       move();
       if (pages <= kMostScatteredPages) times_.add(__rdtsc() - began);
-      if (times_.slow - slow_before_ > kMostSlowMoves + (times_.quick / 2)) resume();
+      if (times_.slow > kMostSlowMoves + (times_.quick / 2)) resume();
     }
 
    private:
     static constexpr size_t kLeastMoves = 24;
-    // A miss waits out the whole pause, so many moves that share a test get several.
-    static constexpr size_t kMostMoves = 90;
-    static constexpr timespec kBetweenPauses{.tv_sec = 0, .tv_nsec = 150'000};
     static constexpr uint32_t kMostScatteredPages = 8;
     static constexpr uint32_t kMostSlowMoves = 20;  // Threads that miss often have all stopped by then.
-
-    void begin_pause() {
-      // Two evictors that moved at once would interrupt each other.
-      for (uint32_t edges = 0; (edges = pause_.edges.fetch_or(1)) % 2 != 0;) sleep_while(pause_.edges, edges);
-      paused_ = in_pause_ = true;
-      moves_left_ = moves_each_;
-      slow_before_ = times_.slow;
-    }
-
-    void let_threads_run() {
-      resume();
-      sleep_while(Word(), 0, &kBetweenPauses);
-      begin_pause();
-    }
 
     void resume() {
       if (!std::exchange(in_pause_, false)) return;
@@ -73,9 +54,6 @@ class Pauses {
     channel::Pause& pause_;
     bool paused_ = false;
     bool in_pause_ = false;
-    size_t moves_each_ = 0;
-    size_t moves_left_ = 0;  // Of this pause.
-    uint32_t slow_before_ = 0;
     MoveTimes times_;
   };
 
