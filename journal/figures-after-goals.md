@@ -21,4 +21,4 @@ The hypervisor stole up to ten cores in the first three runs, which are marked �
 | Their miss p99 | 9,699†, 9,437†, 721 | 1,081†, 983, 885 |
 
 `saving c++` had 40 s. On the quiet machine 0.6.1 finished it, with a slowdown of 1.00 at 90% local and 1.02 at 80%. The new code did not finish either of its quiet runs, and gave 1.10 and 3.61 while cores were stolen.
-With [the slowdown of 1.8-2.0 at 90% on ten cores](goals.md), that may be a regression. It was not traced.
+With [the slowdown of 1.8-2.0 at 90% on ten cores](goals.md), that looked like a regression. [It was the benchmark's](slower-than-0.6.1.md#the-service-at-half-speed).

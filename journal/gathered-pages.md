@@ -78,7 +78,7 @@ The kept design, on a quiet guest, in three alternations with 0.6.1 first. The b
 | `store memcached --mix --size 256M`, thousands of queries a second | 70, 70, 67 | 75, 77, 78 | Twice |
 | Loading it, times native | 11.6, 12.0, 12.1 | 10.2, 10.3, 9.9 | 4 |
 
-**Every aim is missed, and the bold figures are worse.** Sixteen writers have their rate back, but not their p99, which is about the length of a pause: 0.8 ms, where 0.6.1's way gave 0.4.
+**Every aim is missed, and the bold figures are worse.** Sixteen writers have their rate back, but not their p99, which is about the length of a pause: 0.8 ms, where 0.6.1's way gave 0.4. But [shorter pauses did not help](slower-than-0.6.1.md#writers-miss-p99).
 The ratios gain from slower readers too. That loss is untraced. It is not the notes for unchanged pages, which are off now, and whose switch changed nothing for readers.
 
 In those runs, gathering by itself took 16 writers from 77 (73-80) to 87 (82-91), and eight threads with 5% writes from 127 (122-133) to 134 (131-139), with 204 tests a second for 908. memcached, whose pages are nearly all dirty, made 43 against 45.

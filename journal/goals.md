@@ -59,7 +59,7 @@ The other three services kept all 18 of their later windows. The run after those
 | JVM | 15% | 1.63 | 1.06 |
 
 memcached was not on that machine. With fixed sizes instead, 90% local slowed C++ 1.8 and 2.0 times, the JVM 2.0 and DuckDB 1.5, and with everything local they were at 0.98 to 1.18.
-[0.6.1's C++ figure](baselines-0.6.1.md) at 90% was 1.01-1.03, on all 32 cores. We did not find whether the cores, the benchmark or the pager explain that. That service's heap also grows by a tenth after it is weighed.
+[0.6.1's C++ figure](baselines-0.6.1.md) at 90% was 1.01-1.03, on all 32 cores. [The donors' polling on those ten cores](slower-than-0.6.1.md#the-service-at-half-speed) explains that, and is in the twins' slowdowns above too. That service's heap also grows by a tenth after it is weighed.
 
 **A half is out of reach for these.** What can be far is the memory that a busy core touches under 1,000 times a second in all, and at full speed these programs sweep their 128 MiB far more often.
 The graph in the simulator saves a half because it works for 20 µs between touches.
