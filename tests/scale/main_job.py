@@ -91,7 +91,7 @@ class Node:
         self.phases = dict(zip(lengths, itertools.pairwise(moments)))
         self.end = self.phases["check"][1]
         self.command = args.earlier / "bin" / "farfence" if args.earlier else FARFENCE
-        self.log, self.daemon, self.programs, self.ending = tempfile.TemporaryFile("a+"), None, [], set()
+        self.log, self.daemon, self.programs, self.ending = tempfile.TemporaryFile(), None, [], set()
 
     def start_daemon(self):
         self.daemon = subprocess.Popen([self.command, self.args.role, "--listen", self.args.listen, *self.words],
@@ -248,9 +248,9 @@ class Node:
         finally:
             for process in filter(None, [*(program.process for program in self.programs), self.daemon]):
                 process.kill()
-        self.log.seek(0)
+        log = os.pread(self.log.fileno(), 64 * MiB, 0).decode()  # A dying daemon may still use the file's position.
         return {"role": self.args.role, "phases": self.phases, "cores": len(os.sched_getaffinity(0)),
-                "samples": self.meter.samples, "log": self.log.read().splitlines(), **outcome}
+                "samples": self.meter.samples, "log": log.splitlines(), **outcome}
 
 
 def main():
