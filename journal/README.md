@@ -247,6 +247,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [status-cost](status-cost.md) | Status and metrics cost in proportion to hosts plus donors |
 | [separate-machines-0.6](separate-machines-0.6.md) | Deaths and restarts on separate machines, beside a scan of 100 GiB |
 | [where-the-time-goes](where-the-time-goes.md) | The main job on 300 hosts and 40 donors, against what the links allow |
+| [calm-on-separate-machines](calm-on-separate-machines.md) | The same again, with a rack's loss and an upgrade: donors' full links still cause a storm |
 | [snapshots-and-restarts](snapshots-and-restarts.md) | Snapshots, large hosts and rolling restarts |
 
 ## Details that are too fine for the manual

@@ -49,7 +49,7 @@ The model's pages have no versions, so it leaves out those few pages.
 | The donor tells of its own pauses | Not built. A pause hits all its hosts at once, so they learn together anyway |
 | The full allowance for any donor that often hesitates | Not built. On a busy machine every write would then wait 0.46 s at a death |
 
-**Not shown.** The run on separate machines was not repeated.
+**Not shown.** The run on separate machines was not repeated. [A later one](calm-on-separate-machines.md) was not calm.
 
 ## A checker's false alarm
 

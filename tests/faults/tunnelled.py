@@ -12,7 +12,8 @@ from rig import Rig
 class TunnelledRig(Rig):
     def up(self, donor_mbit, host_mbit=1000, queue_kib=4096, delay_us=300, pause_us=0, link=None, **options):
         """Each link pauses now and then, for up to `pause_us`."""
-        self._path = {"queue_kib": queue_kib, "delay_us": delay_us, "pause_us": pause_us, "stray_percent": 0}
+        self._path = {"queue_kib": queue_kib, "delay_us": delay_us, "pause_us": pause_us, "stray_percent": 0,
+                      "packet_us": 0}
         self._mbit = {"donor": donor_mbit, "host": host_mbit}
         self._ceiling, self._linked = link, set()
         execute("ip tuntap add tunnel mode tun".split())

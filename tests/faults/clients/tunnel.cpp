@@ -1,7 +1,7 @@
 // tunnel DEVICE SEED: carries the packets of a TUN device back into it, as a network of slow machines would.
 //
 // Each address has a link, with a queue each way. A line of input sets one, and is answered with "ok":
-//   ADDRESS MBIT_PER_SECOND QUEUE_KIB DELAY_US LONGEST_PAUSE_US STRAY_PERCENT
+//   ADDRESS MBIT_PER_SECOND QUEUE_KIB DELAY_US LONGEST_PAUSE_US STRAY_PERCENT US_FOR_EACH_PACKET
 // A link pauses for a tenth of the time, as a tunnel does that shares its machine's processors.
 // Some of the packets that it sends stray: they come up to two seconds late, and half of them on time as
 // well. At the end of the input it prints how many packets it carried, how many it dropped, and how many
@@ -37,6 +37,7 @@ struct Link {
   int64_t delay_us = 0;
   int64_t longest_pause_us = 0;
   double stray_percent = 0;
+  int64_t packet_us = 0;
 
   struct Queue {
     Instant free_at{};
@@ -83,7 +84,8 @@ class Tunnel {
     std::string address;
     if (!(std::cin >> address)) return false;
     Link& link = links_[inet_addr(address.c_str())];
-    std::cin >> link.mbit >> link.queue_kib >> link.delay_us >> link.longest_pause_us >> link.stray_percent;
+    std::cin >> link.mbit >> link.queue_kib >> link.delay_us >> link.longest_pause_us >> link.stray_percent >>
+        link.packet_us;
     std::cout << "ok\n" << std::flush;
     return true;
   }
@@ -112,7 +114,7 @@ class Tunnel {
       queue.free_at += pause;
       queue.next_pause = queue.free_at + 9us * dice_.below(link.longest_pause_us);
     }
-    queue.free_at += Duration(8000 * size / link.mbit);
+    queue.free_at += Duration(8000 * size / link.mbit) + 1us * link.packet_us;
     Instant due = queue.free_at + 1us * link.delay_us;
     if (packet.way == out && dice_.chance(link.stray_percent / 100)) {
       ++strayed_;

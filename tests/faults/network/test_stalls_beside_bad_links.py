@@ -109,6 +109,21 @@ def test_many_programs_fill_their_memory_at_once_over_slow_links(make_rig):
     assert_no_stall(fillers, 10)
 
 
+@pytest.mark.known_bug("full-donor-links-cause-a-storm", shows="no node failed", depends_on_timing=True)
+def test_many_programs_write_to_donors_whose_links_pass_few_packets(own_network, make_cluster):
+    rig = make_cluster(TunnelledRig, donors=4, hosts=2, donor_mbit=1000)
+    writers = [Actor(rig, "writer", "map 12", host=host, reserve="1M", limit="1M") for host in range(2)
+               for _ in range(16)]
+    before = count_silences(rig)
+    for donor in rig.donors:
+        rig.shape(donor, packet_us=4000)
+    for writer in writers:
+        writer.tell("thread; repeat; write-on 1")
+    time.sleep(8)
+    silences = count_silences(rig) - before
+    assert silences == 0, f"no node failed, but donors were called silent {silences} times"
+
+
 @pytest.mark.known_bug("cold-start-makes-single-copies", shows="no node failed", depends_on_timing=True)
 def test_jobs_start_together_over_slow_links_after_a_rest(make_rig):
     rig = make_rig(hosts=8, cache="32M", link=None, latency=None)
