@@ -238,6 +238,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [baselines-0.6.1](baselines-0.6.1.md) | 0.6.1 on the benchmarks of runtimes, allocators, large processes and a busy machine |
 | [figures-after-the-tail](figures-after-the-tail.md) | The work on the tail and on writes, timed alternately with 0.6.1 |
 | [figures-after-goals](figures-after-goals.md) | The full host against 0.6.1 once more, and a slowdown that is not traced |
+| [slower-than-0.6.1](slower-than-0.6.1.md) | Four suspected losses, of which one was the benchmark's; a tick during a takeover |
 | [baselines-0.5](baselines-0.5.md) | Benchmarks with the fleet's loads, and 0.5.0's figures in them |
 | [timing-the-new-miss-path](timing-the-new-miss-path.md) | The rebuilt miss path and donor, timed alternately with the old ones |
 | [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | The causes of flaky fault tests |
