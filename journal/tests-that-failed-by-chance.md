@@ -151,3 +151,8 @@ A shortfall had to show in two readings in a row. It must now show in two that t
 A model that had not written it found the new rule the same while readings are quick, and weaker while all are slow: a dip must then last twenty readings. The check of each eviction is unchanged.
 
 At a load of 280 the same test failed once in 20 runs in another way. The first service's reservation had not come free after 3 s, so the second was refused. A start waits 2 s for an ended run to be cleared away. That was not traced further.
+
+## Extents that were counted too early
+
+`test_extents_that_no_donor_can_fill_do_not_hold_up_the_rest` failed 3 of 24 times under load. It counted the extents that two donors share, and then cut one off and killed the other. The balancer was still moving copies to them.
+In each failure, repair had come down to exactly what they shared after the kill. The test now counts then. In the 21 other runs both counts were the same.

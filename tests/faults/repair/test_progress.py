@@ -36,10 +36,10 @@ def test_extents_that_no_donor_can_fill_do_not_hold_up_the_rest(make_rig):
     """Each try at an extent that only donor1 has lasts as long as a donor's patience."""
     rig = make_rig(donors=4, donor_mib=16384, unbacked=True)
     program = start_sparse(rig, 8 * GiB)
+    rig.cut(["donor1"], rig.donors)
+    rig.kill("donor0")  # Until now, the balancer could move copies to the pair.
     hopeless = store.extents(rig.store("donor0")).keys() & store.extents(rig.store("donor1")).keys()
     assert len(hopeless) > 100
-    rig.cut(["donor1"], rig.donors)
-    rig.kill("donor0")
     rig.await_problem("SINGLE_COPY")
     rig.wait_for(lambda status: 0 < (status["single_copy_bytes"] or 0) <= len(hopeless) * 4 * MiB)
     rig.heal()
