@@ -18,6 +18,7 @@ No program stopped. The longest accesses include the hosts' restarts, at a load 
 
 Beside nodes of both releases, `ok-to-stop`, `at-risk` and `drain` of either release refused while any host was paused, and worked otherwise. Processes of 2 to 4 GiB forked on a new host with old donors, went back to the old daemon, and outlived two donors.
 The older tests that take `EARLIER_BUILD` passed too. They and this file need that build, so `make test` does not run them against it.
+After the last fixes, at 93ee1923, all of them passed again. The three orders then made 2.2 million reads and 4,418 forks.
 
 ## What was wrong
 
@@ -54,8 +55,10 @@ A new host then paged on those donors, and none counted a damaged page. No progr
 ## As a new user
 
 In a new clone, `make demo`, the README's commands, the steps of *Getting started* and `make package` worked. The unpacked package ran with the checkout hidden.
-At a load of 200 the demo's native query p99 was 12.8 ms, and it said that the machine was busy.
+At a load of 200 the demo's native query p99 was 12.8 ms, and it said that the machine was busy. It said so too when the hypervisor stole six cores and the native p99 was 50 µs. No quiet machine was at hand.
 
 Each new option was tried by its page, except Kubernetes and podman. Two messages misled. The help of `--runtime-settings` named Go, which gets none. And a run that was too large for the whole fleet was refused in spite of `--wait-for-room`, with no word on why it had not waited.
 
 `--slowdown 5` is a factor of five, and is accepted. Somebody who forgets the percent sign sees that only in `explain`.
+
+The full tests had 17 passes of tests that are expected to fail by timing. None of their bugs has a complete fix on record, so every known issue stays.
