@@ -8,4 +8,4 @@
 
 **Leads.** Quicker growth restores the rate, but overloads a donor that is behind. It could be kept for the time just after a pause on the way, which was not tried.
 
-No test expects this, since it is only a matter of speed.
+**Test.** `test_a_window_that_one_of_many_programs_uses_soon_opens`, in `tests/scale/test_scale.py`, shows the slow growth in simulated time.

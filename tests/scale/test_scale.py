@@ -15,6 +15,14 @@ def model(change, **options):
     return json.loads(execute([BUILD / "tests" / "fleet_model", change, *flags(**options)]).stdout.splitlines()[-1])
 
 
+@pytest.mark.known_bug("pauses-keep-windows-shut", shows="the window stays shut")
+def test_a_window_that_one_of_many_programs_uses_soon_opens():
+    words = ["--gtest_also_run_disabled_tests", "--gtest_filter=*AShareSoonGrows*"]
+    result = execute([BUILD / "tests" / "link_test", *words], check=False)
+    if result.returncode:
+        pytest.fail(result.stdout)
+
+
 def test_a_modelled_repair_gets_its_share_and_spares_faults():
     outcome = model("kill", stored="2G")
     assert outcome["finished"] and outcome["single_copy_bytes"] == 0

@@ -92,6 +92,20 @@ TEST(DonorWindow, ALoneFlowSoonFillsAFastLink) {
   EXPECT_GT(SharedLink(1, 1).run(5ms, kPageAt25Gbit).used, 0.9);
 }
 
+// An open bug. tests/scale/test_scale.py runs it, and expects it to fail.
+TEST(DonorWindow, DISABLED_AShareSoonGrowsThoughTheOtherFlowsUseOtherDonors) {
+  LinkScheduler host(0);
+  host.busy_flows(Direction::out) = 36;
+  FlowShare share(host, Direction::out);
+  share.use(FlowShare::part_of_one_in(1));
+  Instant now{1h};
+  for (int round = 0; round < 10; ++round) {
+    const size_t pages = share.pages(0, now);
+    share.on_reply(0, {.pages = pages, .took = 3ms, .outside = 3ms}, now += 3ms);
+  }
+  EXPECT_GE(share.pages(0, now), wire::kMaxPagesPerMessage) << "the window stays shut";
+}
+
 TEST(DonorWindow, WhatWasEarnedDoesNotOutlastARest) {
   SharedLink link(8, 1);
   link.run(50ms, kPageAt25Gbit);
