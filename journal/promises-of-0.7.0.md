@@ -37,7 +37,7 @@ In one run all donors but one were really destroyed. It reported 17,443 accesses
 | A page that the kernel holds stays the program's | 540,000 holds by a pipe, and pinned reads beside them | Held |
 | Looks, skipped write-backs, pages of zeros, warming and grants by the range change no answer | The same records, with processes of about 16 GiB of sparse memory | Held |
 | A reservation is kept | 1.05 million counts of resident pages by `mincore`, also in a cgroup smaller than the program. A count that took over 1 ms was not judged | Held |
-| Memory is refused, never silently lost | 4,526 refusals, each with `ENOMEM` and a message. Under several faults the judge excuses most | Held, but see the next two |
+| Memory is refused, never silently lost | 4,526 refusals, all of which the judge allowed. Under several faults at once it is lenient | Held, but see the next two |
 | A pause of the host daemon only costs time | [It could get a fork or an allocation refused](bugs/pause-uses-up-a-calls-patience.md) | **Broken, and fixed** |
 | A refusal names its cause | [A fork whose repair lacked room blamed the network](bugs/pause-uses-up-a-calls-patience.md) | **Broken, and fixed** |
 | Jobs get room in the order of their arrival | [A pause let a small one pass](bugs/pause-upsets-the-line-for-room.md) | **Broken, and fixed** |
