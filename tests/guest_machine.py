@@ -46,7 +46,7 @@ ip link set lo up
 for module in {modules}; do
   modprobe --dirname {kernel} $module || {{ dmesg | tail; busybox poweroff -f -n; }}
 done
-cd {root} && {pytest}
+cd {folder} && {command}
 busybox poweroff -f -n
 """
 
@@ -122,16 +122,22 @@ def _boot(work, kernel, script, options):
     return console, [json.loads(line) for line in (work / "reports").read_text().split("\n")[:-1]]
 
 
-def _reports_from_guest(item, series, modules=(), cores=3, mib=2048, qemu=()):
+def run_in_guest(command, folder, series, modules=(), cores=3, mib=2048, qemu=()):
+    """Returns the console's text, and the lines of JSON that the command wrote to the port REPORTS."""
     kernel = kernel_of(series)
-    command = [sys.executable, "-m", "pytest", "--quiet", "--tb=short", "-p", "no:xdist", item.nodeid]
     script = START.format(modules=" ".join(modules), kernel=shlex.quote(str(kernel)), build=shlex.quote(str(BUILD)),
-                          root=shlex.quote(str(item.config.rootpath)), pytest=shlex.join(command))
+                          folder=shlex.quote(str(folder)), command=shlex.join(command))
     for _ in range(3):
         with tempfile.TemporaryDirectory(prefix="farfence-guest-") as work:
             console, reports = _boot(Path(work), kernel, script, ["-smp", cores, "-m", mib, *qemu])
         if EMULATORS_FAULT not in console:
             break
+    return console, reports
+
+
+def _reports_from_guest(item, *series, **machine):
+    command = [sys.executable, "-m", "pytest", "--quiet", "--tb=short", "-p", "no:xdist", item.nodeid]
+    console, reports = run_in_guest(command, item.config.rootpath, *series, **machine)
     assert reports and reports[-1]["when"] == "teardown", f"the guest did not finish the test:\n{console}"
     return [item.config.hook.pytest_report_from_serializable(config=item.config, data=report) for report in reports]
 
