@@ -235,6 +235,8 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [program-costs](program-costs.md) | What real programs pay |
 | [figures-0.6](figures-0.6.md) | The runs behind 0.6.0's figures |
 | [figures-0.6.1](figures-0.6.1.md) | The runs behind what 0.6.1's fixes cost |
+| [figures-0.7.0](figures-0.7.0.md) | The runs behind 0.7.0's figures, beside the first version, 0.6.1 and swap |
+| [figures-not-repeated](figures-not-repeated.md) | Earlier figures for cases that 0.7.0 did not measure |
 | [baselines-0.6.1](baselines-0.6.1.md) | 0.6.1 on the benchmarks of runtimes, allocators, large processes and a busy machine |
 | [figures-after-the-tail](figures-after-the-tail.md) | The work on the tail and on writes, timed alternately with 0.6.1 |
 | [figures-after-goals](figures-after-goals.md) | The full host against 0.6.1 once more, and a slowdown that is not traced |

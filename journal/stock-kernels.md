@@ -74,7 +74,7 @@ Swap is a setting of the whole machine, so on a shared one it can only be tried 
 | The same blocks through a pipe to another process, MB/s | 1,750 | 28 | 63 |
 
 The kernels and the programs' versions differ too. farfence seals pages and spins, while swap does neither and wakes other processes. So their ratio there could be off by four times, in either direction.
-Debian 13's kernel also lacks the version 1 memory controller, which `scripts/swap-over-nbd` uses. [The figures of 0.3.0](figures-0.3.md) remain the only comparison.
+Debian 13's kernel also lacks the version 1 memory controller, which the script of that time used. [The figures of 0.3.0](figures-0.3.md) remain the only comparison without emulation, and [0.7.0's](figures-0.7.0.md#swap-over-nbd) have counts from a guest.
 
 ## 0.6.0 on 6.12
 

@@ -4,7 +4,7 @@
 
 Figures are from an 8-core Zen 5 guest that also held the program and three donors. Its hypervisor was busy, and the same code differed by a factor of two from one
 quarter of an hour to the next. So we timed a change by switching it on and off at random every 75 ms within one run, and counting the pages mapped. Policies were compared by replaying
-the scanners' faults, traced with read-ahead off, in the cache simulator. [performance.md](../docs/performance.md#column-scans) has the final figures.
+the scanners' faults, traced with read-ahead off, in the cache simulator. [Another entry](figures-not-repeated.md#column-scans) has the final figures.
 
 ## Following a sweep
 

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Times column scans of a table ten times the cache, as the table in docs/performance.md.
+"""Times column scans of a table ten times the cache, as the table in journal/figures-not-repeated.md.
 
 Each program runs twice, natively and in far memory, and the two take turns to scan. A wrong sum fails the run.
 """
