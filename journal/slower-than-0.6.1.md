@@ -97,4 +97,20 @@ The controller left a process's claim alone only until its first page had been e
 Jobs got the rest until the next tick. The larger the service, the longer that lasts.
 
 The claim now stays until the rebuild has ended, which is noted before the pages are counted. With 25 ms added to each step of the rebuild, two of eight restarts had cost 2.6 and 3.2 MiB, and then none cost over 0.3.
-In the cache's simulator, `ServiceKeepsItsFramesWhileANewDaemonEntersItsPages` lost a sixth of its frames each time. We infer that this was the test's failure, whose run was not traced.
+In the cache's simulator, `ServiceKeepsItsFramesWhileANewDaemonEntersItsPages` lost a sixth of its frames each time.
+
+## Young curves after a restart
+
+With that mended, the same test failed again, in one run of 20. So we do not know which cause its first failure had. In 177 traced restarts nothing showed.
+We guessed that jobs took the service's free frames before it had asked for them, but to delay its first turn by 60 ms cost it nothing. Nor was it a trade on the service's own young curve, since to forbid those changed no figure.
+
+The simulator showed it. Two seconds after a restart, a job that reads at random has so few returns that its flat curve passes for steep. It has then *proven* a need, and its floor comes out of the service.
+So for 40 epochs after a service beyond its fair share is taken over, no job proves more than its quota.
+
+| Simulated restarts that cost the service over 3 MiB of 100 | Before | After |
+|---|--:|--:|
+| Within 3.5 s | 76 of 300 | 0 of 300 |
+| Within 20 s | Not run | 1 of 80 |
+
+That this is also the real test's cause is inferred, from the size of the loss. The price is that a job which truly needs more waits those epochs, which are 10 s in a small cache and 40 s in 64 GiB.
+A *new* job's curve is as young. In a quarter of the real starts the service was 3-5 MiB short before any restart, probably for that reason. That is left as it is.

@@ -327,6 +327,35 @@ TEST_F(LedgerTest, ServiceKeepsItsFramesWhileANewDaemonEntersItsPages) {
   }
 }
 
+// Each of the jobs would need nearly the whole cache to gain anything.
+TEST(AfterARestart, JobsYoungCurvesTakeNothingFromAService) {
+  constexpr uint32_t kPages = 25600;
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    Instant now{1h};
+    Dice dice(seed);
+    const auto cache = must(host::Cache::create({.bytes = 2 * kFrames * kPageBytes}));
+    std::list<Reader> readers;
+    for (const uint32_t held : {kPages, 4000U, 1000U, 1000U}) {
+      channel::RunSpec terms = spec("reader");
+      if (readers.empty()) terms.run_class = channel::Class::latency;
+      const std::shared_ptr run = cache->reopen_run(terms, {}, now);
+      SimProcess& process = readers.emplace_back(run, kPages, SimProcess(*run, kPages, now, held)).process;
+      process.account().take_over();
+      process.tend(now);
+    }
+    const SimProcess& service = readers.front().process;
+    for (Instant tick = now, end = now + 3s; now < end; now += 1ms) {
+      for (Reader& reader : readers) {
+        reader.process.tend(now);
+        for (int left = &reader.process == &service ? 3 : 6; left != 0; --left)
+          reader.process.touch(dice.below(kPages), now);
+      }
+      if (now >= tick) tick = cache->tick(now);
+      ASSERT_GE(service.held(), kPages * 0.97) << seed;
+    }
+  }
+}
+
 TEST_F(LedgerTest, ServiceBehindWrappersOwnsTheWholeReservation) {
   const auto run = open(spec("service", 8000, 8000));
   start(run, 40);

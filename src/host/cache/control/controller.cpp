@@ -24,6 +24,8 @@ constexpr double kFloorHysteresis = 1.5;
 constexpr double kLeastGainPerShare = 0.001;
 // A new run's curve is rough, so its first moves may be undone freely.
 constexpr uint64_t kEpochsToSettle = 60;
+// After a restart every curve is young, and a flat one can pass for steep.
+constexpr uint64_t kEpochsToProveAgain = 40;
 constexpr double kHeldReluctance = 1e6;
 constexpr size_t kMovesRemembered = 8;
 
@@ -183,11 +185,15 @@ void Controller::update_shares() {
 void Controller::update_floors() {
   const bool service_would_pay =
       std::ranges::any_of(tenants_, [](const Tenant* t) { return t->in_use > t->fair_share; });
+  const bool is_soon_after_restart = std::ranges::any_of(tenants_, [](const Tenant* t) {
+    return t->is_taken_over && t->epochs <= kEpochsToProveAgain && t->in_use > t->fair_share;
+  });
   for (Tenant* tenant : tenants_) {
     tenant->floor = floor_for(*tenant, tenant->stall, kFloorMissesSaved, tenant->floor, unit_);
     if (tenant->for_goal != 0) tenant->floor = tenant->least;
     if (tenant->latency) continue;
     tenant->proven = std::max(tenant->least, proven_by(*tenant, unit_));
+    if (is_soon_after_restart) tenant->proven = std::min(tenant->proven, tenant->quota);
     if (service_would_pay) tenant->floor = tenant->proven;
   }
 }

@@ -27,7 +27,9 @@ Gauge::Trust trust_in(const RunEntry& run, const Tenant& tenant) {
 
 // Needs the ledger's lock.
 void adopt_quota(SteeredRun& steered) {
-  if (std::exchange(steered.run->is_taken_over, false)) steered.tenant.quota = steered.run->quota;
+  if (!std::exchange(steered.run->is_taken_over, false)) return;
+  steered.tenant.quota = steered.run->quota;
+  steered.tenant.is_taken_over = true;
 }
 
 }  // namespace

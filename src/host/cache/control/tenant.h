@@ -60,6 +60,8 @@ struct Tenant {
   double slowed_now = 0;  // The same as measured in the last epoch, unless it scans.
   double correction = 1;  // Turns those three into its true slowdown, which its processor time shows.
 
+  bool is_taken_over = false;  // A service whose first quota was the last daemon's.
+
   // Kept by the controller.
   uint64_t epochs = 0;
   Curve smoothed;
