@@ -10,7 +10,7 @@ They took turns at going first. The first version needs a wrapper that drops `--
 
 Only the loss in `waves` has a known cause: `malloc`'s thresholds are no longer raised. [An earlier entry](slower-than-0.6.1.md) has more runs.
 
-- One scan alone is 22-31% slower, in all three pairs. One that rewrites is half as fast in two. More was stolen from 0.7.0 in the last pair, and about as much from each in the others.
+- One scan alone is 22-31% slower, in all three pairs. One that rewrites is half as fast in two. More was stolen from 0.7.0 in the last pair, and about as much from each in the others. [On a quiet machine](#one-scan-again-on-a-quiet-machine) the loss is 6%, and none.
 - On the busy full host the access p99 is 3-11% longer, in all three pairs.
 - `waves` takes about four times as long, `outgrow` 18-50% longer, and `grow` 11-30%. `buffers` is slower too, and once took 14 times native.
 - In `large` with no restart, the longest access was 97-136 ms against 7, though cores were stolen only from 0.7.0.
@@ -140,6 +140,18 @@ Only 0.7.0 can look ahead. Java had `--size 64M`. Over four cores were stolen fr
 The C++ service was quicker than its native twin, which is not explained. An earlier saving of 23% for Valkey was measured while donors polled on its cores, and is withdrawn.
 
 Time ran out before `store`, `failure`, `donor`, Node, Python, the other allocators and the other programs of `saving`. Its stepwise form ran once, on the first version, where Valkey saved nothing.
+
+### One scan again, on a quiet machine
+
+Since cores were stolen above, 0.6.1 and the release's final source took turns five more times on a fresh guest, in `speed --duration 1s --only forward,rewrite`. At most 0.3 processor seconds were stolen from a run.
+
+| | 0.6.1 | 0.7.0 |
+|---|--:|--:|
+| Forward, GiB/s | 1.99 2.12 2.09 2.04 2.05 | 1.96 1.83 1.93 1.84 1.92 |
+| Rewriting | 0.75 0.81 0.75 0.68 0.78 | 0.78 0.79 0.81 0.84 0.82 |
+| The guest's processor time for both, s | 59-62 | 50-51 |
+
+So the forward scan is 6% slower at the median, and the rewriting one is no slower. The manual has these figures. Whether the new code suffers more from stolen cores was not traced.
 
 ## Swap over NBD
 
