@@ -54,6 +54,7 @@ def test_writes_go_on_during_a_repair_that_needs_moves(make_rig):
 
 
 @pytest.mark.timed
+@pytest.mark.known_bug("repair-stays-on-a-lossy-path", shows="the repair crawls", depends_on_timing=True)
 def test_a_repair_goes_around_a_lossy_path_between_two_donors(make_rig):
     execute("ip link set lo mtu 1500 gso_max_segs 1".split())
     rig = make_rig(donors=9, domains="abc" * 3, donor_mib=192)
