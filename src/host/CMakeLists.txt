@@ -92,6 +92,7 @@ farfence_unit_test(link_test SOURCES link/donor_window_test.cpp link/link_schedu
 farfence_unit_test(page_table_test SOURCES paging/page_table_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(partition_test SOURCES paging/evicting/eviction_test.cpp paging/partition_test.cpp
   LIBRARIES farfence_pager)
+farfence_unit_test(rebuild_test SOURCES paging/partition/rebuild_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(threads_test SOURCES paging/threads_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(fetching_test SOURCES paging/evicting/originals_test.cpp paging/evicting/slot_index_test.cpp
   paging/evicting/write_habits_test.cpp paging/fetching/faults_test.cpp paging/fetching/early_reads_test.cpp paging/fetching/read_back_test.cpp paging/fetching/reads_test.cpp

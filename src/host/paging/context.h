@@ -71,7 +71,7 @@ struct Context : PlainContext {
   Surroundings& surroundings;
   PagePolicy& policy;
   Budget budget;  // For each step of a call.
-  Drops drops{channel.drops, table, policy, gate};
+  Drops drops{channel, table, policy, gate};
   KillNotice kill_notice{channel.kill_notice, surroundings};
   RightOfWay right_of_way;
   int last_thread = 0;  // Whose fault was served under the lock, as a scan's are.

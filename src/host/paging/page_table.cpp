@@ -147,16 +147,21 @@ void PageTable::anticipate(Page page) const {
   __builtin_prefetch(&record_.version_changes);
   __builtin_prefetch(&record_.versions[page]);
   prefetch_for_write(&held_in(extent_of(page)));
+  prefetch_for_write(&channel_.resident.words[page / 64]);
 }
 
 void PageTable::mark_empty(PageRange pages) {
   for (Page page = pages.first; (page = channel_.used.find(true, page, pages.end())) != pages.end();) {
     const PageRange run{page, channel_.used.find(false, page + 1, pages.end()) - page};
-    // The last daemon may have left the first two set.
-    for (channel::PageBits* bits : {&channel_.resident, &channel_.unprotected, &channel_.used})
-      bits->set(run, false);
+    mark_unmapped(run);
+    channel_.used.set(run, false);
     page = run.end();
   }
+}
+
+void PageTable::mark_unmapped(PageRange pages) {
+  channel_.resident.set(pages, false);
+  channel_.unprotected.set(pages, false);
 }
 
 bool PageTable::prepare_version(Page page) {

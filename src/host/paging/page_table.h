@@ -76,6 +76,8 @@ class PageTable {
     if (!channel_.used.test(page)) channel_.used.set(page, true);
   }
   void mark_empty(PageRange pages);
+  // For pages that are absent. An earlier daemon may have left their bits set.
+  void mark_unmapped(PageRange pages);
 
   [[nodiscard]] wire::Version version(Page page) const {
     const auto stored = written(extent_of(page)) ? record_.versions[page].load(std::memory_order_relaxed) : 0;

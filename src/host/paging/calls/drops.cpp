@@ -19,7 +19,12 @@ void Drops::forget_listed() {
     for (Page page = pages.first; page < pages.end(); ++page) forget(page);
   }
   shared_.forgotten.store(listed, std::memory_order_release);
-  versions_hold_ = true;
+}
+
+bool Drops::account_for(Page page) {
+  return table_.state(page) != PageState::absent || !resident_.test(page) || while_still([&] {
+           if (table_.state(page) == PageState::absent) table_.mark_unmapped({page, 1});
+         });
 }
 
 void Drops::forget(Page page) {

@@ -7,11 +7,12 @@
 namespace farfence::host {
 
 // Learns which pages the process has dropped by itself: see channel::Drops. Until then they count as mapped,
-// so nothing is installed there.
+// so nothing is installed there. To a daemon that takes over they may look absent, with their old versions.
+// But their `resident` bits stay set until they are forgotten, and no such page is loaded.
 class Drops {
  public:
-  Drops(channel::Drops& shared, PageTable& table, PagePolicy& policy, Gate& gate)
-      : shared_(shared), table_(table), policy_(policy), gate_(gate) {}
+  Drops(channel::Channel& channel, PageTable& table, PagePolicy& policy, Gate& gate)
+      : shared_(channel.drops), resident_(channel.resident), table_(table), policy_(policy), gate_(gate) {}
 
   // Runs `work` while every page that counts as mapped is mapped. False if the process is dropping some now.
   template <typename Work>
@@ -23,12 +24,12 @@ class Drops {
     return true;
   }
   void catch_up() {
-    if (!versions_hold_ || pending()) while_still([] {});
+    if (pending()) while_still([] {});
   }
 
   [[nodiscard]] bool pending() const { return shared_.listed != shared_.forgotten; }
-  // False at first: to a daemon that takes over, a dropped page looks absent, with its old version.
-  [[nodiscard]] bool versions_hold() const { return versions_hold_; }
+  // Before the version of an absent page is believed. False while it may be among those being dropped now.
+  [[nodiscard]] bool account_for(Page page);
 
  private:
   using Turn = channel::Drops::Turn;
@@ -38,10 +39,10 @@ class Drops {
   void forget(Page page);
 
   channel::Drops& shared_;
+  const channel::PageBits& resident_;
   PageTable& table_;
   PagePolicy& policy_;
   Gate& gate_;
-  bool versions_hold_ = false;
 };
 
 }  // namespace farfence::host

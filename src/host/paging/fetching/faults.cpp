@@ -119,7 +119,7 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
   } else if (leave_to_process(fault)) {
     return true;  // Later, as a hold outlasts the `foreign` bit that it clears.
   }
-  if (context_.discarding.contains(page) || !context_.drops.versions_hold()) return false;
+  if (context_.discarding.contains(page)) return false;
   if (plain_.is_dubious(fault) && !stale_faults_.came_back(fault, context_.revision_of_use())) return true;
   if ((fault.write || fault.protection) && !context_.committed(page) &&
       (context_.in_use(page) || context_.table.state(page) != PageState::absent))
@@ -225,6 +225,7 @@ bool Faults::serve_mapped(const Fault& fault, PageState state, Instant now) {
 
 bool Faults::serve_absent(const Fault& fault, Instant now) {
   const Page page = fault.page;
+  if (!context_.drops.account_for(page)) return false;
   const wire::Version version = context_.table.version(page);
   if (version == kLostVersion) {
     if (!has_guarded_handler(now)) return false;
@@ -236,19 +237,20 @@ bool Faults::serve_absent(const Fault& fault, Instant now) {
   }
   if (version == 0 && wants_zero_page(context_, fault) && show_zero_pages(context_, fault)) return true;
   if (finder_.must_give_way(page, now) || !finder_.find_frame(fault.write, now)) return false;
-  // A worker inside the gate may get to the page first. Then its load wakes this thread too.
-  if (version == 0 || context_.run.latency_class) {
+  load(fault, now);
+  // A worker inside the gate may have got to the page first. Then its load wakes this thread too.
+  return context_.table.state(page) != PageState::absent;
+}
+
+void Faults::load(const Fault& fault, Instant now) {
+  if (context_.table.version(fault.page) == 0 || context_.run.latency_class) {
     loader_.demand(fault, {.clean_zeros = finder_.writes_must_wait()}, *errands_, now);
-    return true;
+    return;
   }
   consult_policy(fault, Absence::remote, now);
-  if (prefetch_.is_batch(ahead_)) {
-    prefetch_.start_batch(fault, ahead_, now);
-    return true;
-  }
+  if (prefetch_.is_batch(ahead_)) return prefetch_.start_batch(fault, ahead_, now);
   loader_.demand(fault, {.studied = true}, *errands_, now);
   prefetch_.start(ahead_);
-  return true;
 }
 
 bool Faults::serve_from_outbox(const Fault& fault) {

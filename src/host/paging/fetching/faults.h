@@ -46,6 +46,7 @@ class Faults {
   bool serve_zeros(const Fault& fault, Instant now);
   bool serve_loading(const Fault& fault, Instant now);
   bool serve_absent(const Fault& fault, Instant now);
+  void load(const Fault& fault, Instant now);
   bool serve_from_outbox(const Fault& fault);
 
   [[nodiscard]] bool is_awaited(Page page, std::span<const Fault> reported) const;

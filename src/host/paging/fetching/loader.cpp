@@ -6,6 +6,7 @@
 
 #include "host/link/retries.h"
 #include "host/paging/fetching/copy_choice.h"
+#include "host/paging/fetching/may_load.h"
 
 namespace farfence::host {
 namespace {
@@ -29,7 +30,7 @@ void Loader::enter_miss(const PageEvent& miss) {
 }
 
 void Loader::await(Page page, bool write, Instant now) {
-  if (context_.table.occupy(page, {.awaited = true, .write = write}, kArenaPages))
+  if (begin_load(context_, page, {.awaited = true, .write = write}, kArenaPages))
     want(page, {.queued = true, .wanted_at = now, .due = now + kAwaitBatchFor});
   batch_awaited_ = true;
 }
@@ -51,7 +52,7 @@ void Loader::want(Page page, const Load& load) {
 }
 
 bool Loader::read_ahead(Page page, bool write, uint64_t most_held) {
-  if (!context_.table.occupy(page, {.write = write}, most_held)) return false;
+  if (!begin_load(context_, page, {.write = write}, most_held)) return false;
   if (context_.table.version(page) != 0) {
     ahead_.add(page);
   } else {

@@ -5,6 +5,7 @@
 #include "host/link/retries.h"
 #include "host/paging/fetching/copy_choice.h"
 #include "host/paging/fetching/flights.h"
+#include "host/paging/fetching/may_load.h"
 #include "wire/short_pages.h"
 
 namespace farfence::host {
@@ -22,7 +23,7 @@ const std::byte* PlainLoader::zeros() {
 bool PlainLoader::demand(const Fault& fault, const Terms& terms, Errands& errands, Instant now) {
   const Page page = fault.page;
   const PageWord word{.awaited = true, .write = fault.write};
-  if (!context_.table.occupy(page, word, terms.most_held)) return false;
+  if (!begin_load(context_, page, word, terms.most_held)) return false;
   PageEvent event{.time = now,
                   .unread = fault.nudged ? fault.unread : Duration{},
                   .earlier = fault.unread + fault.kept_until(now),

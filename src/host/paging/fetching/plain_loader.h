@@ -24,7 +24,7 @@ class PlainLoader {
   // ---- These need either.
 
   // Takes a frame for an absent page, and has it read or filled. False if there is no frame on these terms,
-  // or if another worker got to the page first.
+  // if the page may not be loaded, or if another worker got to it first.
   bool demand(const Fault& fault, const Terms& terms, Errands& errands, Instant now);
   // If a thread still waits for the page, asks another copy too.
   void ask_early(EarlyReads::Read read, Errands& errands, Instant now);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "host/paging/fetching/may_load.h"
+
 namespace farfence::host {
 namespace {
 
@@ -63,7 +65,8 @@ void Prefetch::warm() {
   const uint64_t frames = context_.frames.frames_to_warm(table.held() + context_.policy.headroom());
   if (frames == 0) return;
   ReadAhead ahead;
-  if (!context_.policy.choose_to_warm(frames, [&](Extent extent) { return table.written(extent); }, ahead))
+  if (!context_.policy.choose_to_warm(
+          frames, [&](Extent extent) { return table.written(extent); }, ahead))
     context_.frames.end_warming();
   start(ahead);
 }
@@ -95,8 +98,7 @@ bool Prefetch::grant(Wish wish, bool may_dirty, uint64_t& free_frames) {
     loader_.ahead().add(page);
     return true;
   }
-  if (!context_.in_use(page) || context_.table.state(page) != PageState::absent ||
-      context_.discarding.contains(page) || context_.channel.holds.stop(page, /*write=*/false) ||
+  if (!may_load(context_, page) || context_.table.state(page) != PageState::absent ||
       !context_.table.inherited.may_load(context_.table, context_.frames)) {
     return true;
   }

@@ -2,17 +2,22 @@
 
 #include <utility>
 
+#include "host/paging/fetching/may_load.h"
+
 namespace farfence::host {
 namespace {
 
 constexpr uint32_t kTablePages = 512;  // One page table's, which the first of them costs anyway.
 
+bool may_show(const Context& context, Page page) {
+  return context.table.state(page) == PageState::absent && context.table.version(page) == 0 &&
+         may_load(context, page) && !context.channel.holds.stop(page, /*write=*/true);
+}
+
 // Whether `other` holds nothing, and is likely to be in the mapping of the page that was read.
 bool is_empty_beside(const Context& context, Page read, Page other) {
   const channel::Channel& channel = context.channel;
-  return context.table.state(other) == PageState::absent && context.table.version(other) == 0 &&
-         channel.writable.test(other) == channel.writable.test(read) && !channel.foreign.test(other) &&
-         !channel.holds.stop(other, /*write=*/true) && !context.discarding.contains(other);
+  return may_show(context, other) && channel.writable.test(other) == channel.writable.test(read);
 }
 
 PageRange empty_run_around(const Context& context, Page page) {
@@ -74,7 +79,7 @@ bool wants_zero_page(const PlainContext& context, const Fault& fault) {
 
 bool show_zero_pages(Context& context, const Fault& fault) {
   const Page page = fault.page;
-  if (context.fork != ForkStage::none || context.channel.holds.stop(page, /*write=*/true)) return false;
+  if (context.fork != ForkStage::none || !may_show(context, page)) return false;
   bool is_shown = false;
   context.drops.while_still([&] {
     const PageRange run =

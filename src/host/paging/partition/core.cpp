@@ -36,7 +36,7 @@ void PartitionCore::review_gate() {
   context.call_in_progress.set(calls.in_progress());
   const PageTable& table = context.table;
   if (context.gate.is_closed() && context.fork <= ForkStage::copying && !table.inherited.is_counting() &&
-      table.lost() == 0 && context.drops.versions_hold() && is_rebuilt())
+      table.lost() == 0 && is_rebuilt())
     context.gate.open();
 }
 

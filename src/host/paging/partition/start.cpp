@@ -41,6 +41,7 @@ void restore_copies_of_leaving_pages(PartitionCore& core, std::span<const Page> 
 }  // namespace
 
 void start_partition(PartitionCore& core, std::span<const ResidentRun> resident, Instant now) {
+  core.context.gate.close();
   restore_outbox(core, now);
   InheritedPages& inherited = core.context.table.inherited;
   for (const auto& [pages, dirty, zeros] : resident) {
@@ -55,6 +56,7 @@ void start_partition(PartitionCore& core, std::span<const ResidentRun> resident,
 
 void take_partition_over(PartitionCore& core, const Leftovers& leftovers, Instant now) {
   PageTable& table = core.context.table;
+  core.context.gate.close();
   table.unrecovered.begin();
   restore_copies_of_leaving_pages(core, leftovers.in_outbox);
   core.eviction.restore();
@@ -62,6 +64,9 @@ void take_partition_over(PartitionCore& core, const Leftovers& leftovers, Instan
   for (const auto& [pages, unprotected, zeros] : leftovers.resident_in_outbox) {
     for (Page page = pages.first; page < pages.end(); ++page) adopt_left(core, page, unprotected, zeros);
   }
+  // Before any load. If the last daemon had begun to forget the listed pages, it has left its turn to this
+  // one.
+  core.context.drops.catch_up();
   table.expect_unrecovered(minus_or_zero(leftovers.frames, table.held()));
   table.inherited.start_counting(table);
   core.context.poisoned = true;
