@@ -3,7 +3,7 @@ add_library(farfence_sim STATIC
   model/evictor.cpp model/memory.cpp model/process.cpp model/program.cpp model/program_calls.cpp
   nodes/daemon.cpp nodes/donor_node.cpp nodes/host_node.cpp nodes/service.cpp nodes/workers.cpp
   double_deaths.cpp families.cpp forgery.cpp mischief.cpp promises.cpp reserved_room.cpp scenario.cpp siege.cpp
-  full_racks.cpp wellbeing.cpp world.cpp)
+  full_racks.cpp page_books.cpp wellbeing.cpp world.cpp)
 target_include_directories(farfence_sim PUBLIC ..)
 target_link_libraries(farfence_sim PUBLIC farfence_donor farfence_pager)
 

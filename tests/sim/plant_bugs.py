@@ -63,6 +63,12 @@ BUGS = {
     "the daemon does not wait for the process's turn to end": [
         Edit(DROPS, "|| turn != Turn::process", "|| true"),
     ],
+    "a new daemon loads a page that its process has dropped": [
+        Edit("src/host/paging/fetching/may_load.h", " && !channel.resident.test(page)", ""),
+    ],
+    "a new daemon calls a page dirty, and leaves it protected": [
+        Edit("src/host/paging/partition/rebuild.cpp", "guard_dirty(core.context, page);", ""),
+    ],
     "a returning host calls pages lost before it has looked for rescues": [
         Edit("src/host/fleet/host_copies.cpp", "return complete && !blind_spell_.lasts() ? census : 0;",
              "return census;"),
@@ -109,7 +115,7 @@ BUGS = {
         Edit("src/host/paging/page_table.cpp", "if (page >= copied_) return;", "if (true) return;"),
     ],
     "a new daemon takes a page that is shown from the outbox for clean": [
-        Edit("src/host/paging/partition/start.cpp", "if (!dirty) return core.outbox.show(page);", ""),
+        Edit("src/host/paging/partition/rebuild.cpp", "if (!dirty) return core.outbox.show(page);", ""),
     ],
 }
 

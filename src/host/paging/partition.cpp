@@ -99,5 +99,6 @@ bool Partition::scans_beside_a_service() const {
   return static_cast<bool>(inside_->core.scans_beside_a_service);
 }
 bool Partition::is_locked() const { return inside_->core.mutex.is_held(); }
+const PageTable& Partition::table() const { return inside_->core.context.table; }
 
 }  // namespace farfence::host

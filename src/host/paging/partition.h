@@ -12,6 +12,7 @@ namespace farfence::host {
 
 struct Inheritance;
 struct Leftovers;
+class PageTable;
 
 // One process's far memory: its frames, faults, write-backs and replicas. It shares no queue and no lock with
 // any other, so nothing that its process does can make a neighbour's fault wait.
@@ -61,6 +62,7 @@ class Partition {
   PartitionReport report();
   // For the simulator, whose threads take turns on one stack, and so must never wait for a lock.
   [[nodiscard]] bool is_locked() const;
+  [[nodiscard]] const PageTable& table() const;
 
  private:
   struct Inside;

@@ -24,7 +24,7 @@ struct Frame {
   Word word = 0;
   State state = State::absent;
   bool pinned = false;
-  bool was_writable = false;  // It has been write-protected since.
+  bool was_writable = false;  // Or counts as if it had been. It is write-protected now.
   bool read_only = false;     // Its mapping. A page cannot be moved out of one.
 
   [[nodiscard]] bool mapped() const { return state >= State::write_protected; }

@@ -99,6 +99,7 @@ class Program {
   [[nodiscard]] bool may_be_dirty(PageRange pages) const;
   void toggle_protection(PageRange pages);
   void freeze(PageRange pages);
+  void hold_in_vain(PageRange pages);
   void begin_fork(Instant stop_until = {});
   void fork();
   void renew_snapshot(channel::Call kind);

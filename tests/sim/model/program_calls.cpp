@@ -24,7 +24,7 @@ void Program::choose_call() {
   }
   const uint32_t skipped = stage_.dice.below(used.count);
   const PageRange some{used.first + skipped, stage_.between(1, std::min(used.count - skipped, 24U))};
-  if (stage_.dice.chance(0.07)) return freeze(some);
+  if (stage_.dice.chance(0.07)) return skipped % 2 == 0 ? freeze(some) : hold_in_vain(some);
   const uint64_t choice = stage_.dice.below(100);
   if (choice < 20) {
     discard({some.first, std::min(some.count, stage_.between(1, 3))}, Kind::discard);
@@ -185,6 +185,16 @@ void Program::freeze(PageRange pages) {
     holds.writes[0] = PageRange{};
     wake_held_threads();
     choose_call();
+  });
+}
+
+// As an mremap that is refused holds its destination. The call only makes that last through a takeover.
+void Program::hold_in_vain(PageRange pages) {
+  channel::Holds& holds = process_.channel().holds;
+  holds.all_access[0] = pages;
+  ask(Kind::lacks_room, pages, [this, &holds](Refusal) {
+    holds.all_access[0] = PageRange{};
+    wake_held_threads();
   });
 }
 

@@ -1,6 +1,7 @@
 #include "sim/nodes/workers.h"
 
 #include "sim/nodes/daemon.h"
+#include "sim/page_books.h"
 #include "sim/promises.h"
 
 namespace farfence::sim {
@@ -27,7 +28,10 @@ class Workers::Thread final : public host::Worker {
  private:
   Instant run() {
     const Instant due = daemon_.run_step([this] { return step(); });
-    for (const Service& service : daemon_.services()) service.process().promises.after_daemon_step(service);
+    for (const Service& service : daemon_.services()) {
+      if (service.process().promises.is_promised(service.process())) check_page_books(service);
+      service.process().promises.after_daemon_step(service);
+    }
     return due;
   }
 

@@ -5,6 +5,7 @@
 #include "host/link/retries.h"
 #include "host/paging/fetching/copy_choice.h"
 #include "host/paging/fetching/flights.h"
+#include "host/paging/fetching/guard_dirty.h"
 #include "host/paging/fetching/may_load.h"
 #include "wire/short_pages.h"
 
@@ -152,8 +153,11 @@ void PlainLoader::finish(const Delivery& delivery, Instant now) {
     }
     // Repair may have given the page up while it was on its way. The gate is then closed.
     const bool only_copy = table.lost() != 0 && table.version(item.page) == kLostVersion;
-    if (only_copy) table.set_version(item.page, item.version);
-    if (only_copy && context_.channel.holds.forking) context_.sole_copy_under_fork = true;
+    if (only_copy) {
+      if (!item.writable) guard_dirty(context_, item.page);
+      table.set_version(item.page, item.version);
+      if (context_.channel.holds.forking) context_.sole_copy_under_fork = true;
+    }
     if (context_.run.skips_unchanged && item.version != 0 && !only_copy)
       table.originals.note(item.page, item.seal, quota, need_of);
     const bool dirty = item.writable || only_copy || item.fate == Fate::was_present;

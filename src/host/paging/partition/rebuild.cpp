@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "host/paging/fetching/guard_dirty.h"
+
 namespace farfence::host {
 namespace {
 
@@ -69,9 +71,14 @@ void adopt(PartitionCore& core, Page page, bool dirty, bool zeros) {
   }
   // A page that the process has moved here may have brought its protection along.
   const bool arriving = core.context.channel.holds.stop(page, /*write=*/false);
-  dirty |= arriving || core.context.table.version(page) == kLostVersion;
-  if (zeros && !dirty && core.context.table.version(page) == 0)
-    return core.context.table.set_state(page, PageState::zeros);
+  // Releases up to 0.7.0 left some pages that they had called dirty protected, and unguarded.
+  const bool was_dirty = core.context.channel.unprotected.test(page);
+  const wire::Version version = core.context.table.version(page);
+  if (!dirty && (arriving || was_dirty || version == kLostVersion)) {
+    guard_dirty(core.context, page);
+    dirty = true;
+  }
+  if (zeros && !dirty && version == 0) return core.context.table.set_state(page, PageState::zeros);
   core.context.admit(page, dirty && core.context.committed(page), Arrival::fresh);
 }
 

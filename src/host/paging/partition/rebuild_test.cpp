@@ -109,5 +109,55 @@ TEST_F(Takeover, AListThatTheLastDaemonHadHalfForgottenIsFinishedFirst) {
   EXPECT_EQ(replicas_.record.versions[kPage], 0);
 }
 
+// The donors' copies may lack such a page by the time that the next daemon comes.
+class DirtyButProtected : public Takeover {
+ protected:
+  DirtyButProtected() { mapped_.push_back({.pages = {kPage, 1}}); }
+
+  // Even if this daemon had just chosen the page to leave, and so cleared its bit.
+  PageState state_for_next_daemon() {
+    channel_.unprotected.set(kPage, false);
+    take_over();
+    rebuild();
+    return partition_->table().state(kPage);
+  }
+};
+
+TEST_F(DirtyButProtected, IsNoPageThatWasMerelyClean) {
+  take_over();
+  rebuild();
+  EXPECT_EQ(state_for_next_daemon(), PageState::clean);
+}
+
+TEST_F(DirtyButProtected, APageUnderAHoldStaysDirty) {
+  channel_.holds.all_access[0] = PageRange{kPage, 1};
+  take_over();
+  rebuild();
+  channel_.holds.all_access[0] = PageRange{};
+  EXPECT_EQ(state_for_next_daemon(), PageState::dirty);
+}
+
+TEST_F(DirtyButProtected, APageThatAnEarlierReleaseLeftSoStaysDirty) {
+  channel_.unprotected.set(kPage, true);
+  take_over();
+  rebuild();
+  EXPECT_EQ(state_for_next_daemon(), PageState::dirty);
+}
+
+TEST_F(DirtyButProtected, APageThatRepairGaveUpOnItsWayInStaysDirty) {
+  channel_.resident.set(kPage, false);
+  {
+    PartitionCore core(parts_);
+    const PartitionCore::Lock lock(core.mutex);
+    core.context.table.set_state(kPage, PageState::installing);
+    core.lost_pages.lose(kPage, 1);
+    ASSERT_EQ(core.context.table.lost(), 1);
+    core.loader.finish({.items = {{.page = kPage, .version = 1, .fate = Delivery::Item::Fate::mapped}}},
+                       now_);
+    ASSERT_EQ(core.context.table.lost(), 0);
+  }
+  EXPECT_EQ(state_for_next_daemon(), PageState::dirty);
+}
+
 }  // namespace
 }  // namespace farfence::host
