@@ -107,7 +107,7 @@ bool Calls::is_taking_room() const {
 
 Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
   if (!call.pages.within_arena()) return Refusal::invalid;
-  if (takes_room(call.kind) && room_.busy()) return std::nullopt;
+  if (takes_room(call.kind) && (room_.busy() || !charge_.counts_are_whole())) return std::nullopt;
   switch (call.kind) {
     case Kind::no_addresses:
       return refuse(call, Refusal::limit,

@@ -1,6 +1,6 @@
 // A daemon that takes over serves first, and rebuilds a partition's tables meanwhile, an extent at a time:
-// docs/architecture.md, "Restart". Calls, new room and repair need the whole tables, so they wait for the
-// end.
+// docs/architecture.md, "Restart". Calls and repair need the whole tables, so they wait for the end. New
+// room waits for every partition's: see Charge.
 #pragma once
 
 #include "host/paging/partition/core.h"

@@ -21,6 +21,9 @@ class Charge {
     expected_ = extents;
     review();
   }
+  // After a takeover, the counts of the run, its user, reserved room and `state-dir` lack every process that
+  // has yet to be restored. Until they are whole, no room is granted or refused.
+  [[nodiscard]] bool counts_are_whole() const { return !context_.fleet.is_restoring(); }
   // Whether all that is charged, and `for_child` more, is allowed.
   [[nodiscard]] Result<> check_limits(uint64_t for_child = 0) const;
   [[nodiscard]] Claim claim() const { return context_.run.latency_class ? Claim::latency : Claim::batch; }

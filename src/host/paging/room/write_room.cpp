@@ -163,7 +163,7 @@ bool WriteRoom::give_back_if_unwritten(Extent extent) {
 }
 
 void WriteRoom::begin(Instant now) {
-  if (busy()) return;
+  if (busy() || !charge_.counts_are_whole()) return;
   choose(now);
   if (!busy()) return;
   asked_at_ = now;
