@@ -24,7 +24,7 @@ void Program::choose_call() {
   }
   const uint32_t skipped = stage_.dice.below(used.count);
   const PageRange some{used.first + skipped, stage_.between(1, std::min(used.count - skipped, 24U))};
-  if (stage_.dice.chance(0.07)) return skipped % 2 == 0 ? freeze(some) : hold_in_vain(some);
+  if (stage_.dice.chance(0.07)) return skipped % 2 == 0 ? freeze(some) : hold_in_vain(used);
   const uint64_t choice = stage_.dice.below(100);
   if (choice < 20) {
     discard({some.first, std::min(some.count, stage_.between(1, 3))}, Kind::discard);
