@@ -58,7 +58,7 @@ A nudge does not say whether a touch writes, and zeros are no use to a thread th
 On a loaded machine a reader that had spun in vain faulted twice, and thrashed from then on. A writer is now tried again at one page in 32.
 
 Filling ahead at first lifted the protection of any zeros in its way. Such a page has a frame and no memory, so a reservation's resident size stayed short, and the cgroup's account took for filled what was not.
-Now only a writer in order has pages lifted ahead: a quarter of what it has written, and 32 at most. That error remains for those pages until they are written, and for zeros that `mremap` moves.
+Now only a writer in order has pages lifted ahead: a quarter of what it has written, and 32 at most. That error remains for those pages until they are written. It once did for [zeros that `mremap` moves](bugs/moved-zeros-take-frames.md).
 
 The simulator's processes have no page of zeros, so all this is tested on real ones only. Many tests made pressure by reading new memory. They now write zeros.
 

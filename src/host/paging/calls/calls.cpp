@@ -5,6 +5,7 @@
 
 #include "base/units.h"
 #include "host/paging/fetching/prefetch.h"
+#include "host/paging/fetching/zero_pages.h"
 #include "host/paging/parents_copies.h"
 
 namespace farfence::host {
@@ -365,8 +366,12 @@ Calls::Verdict Calls::unshare(Call& call) {
 // A page whose `used` bit is set has been found already by a new daemon, and may even have left again.
 Calls::Verdict Calls::take_in(PageRange pages) {
   if (pages.count > channel::kDropPages) return Refusal::invalid;
+  take_in_zero_pages(context_, pages);
   // A page in swap brings its protection along, and would pass for clean with the next daemon.
-  if (!context_.space.unprotect(pages)) return std::nullopt;
+  for (Page first = pages.first, end = first; first < pages.end(); first = ++end) {
+    while (end < pages.end() && context_.table.state(end) != PageState::zeros) ++end;
+    if (end != first && !context_.space.unprotect({first, end - first})) return std::nullopt;
+  }
   for (Page page = pages.first; page < pages.end(); ++page) {
     const bool unknown = context_.table.state(page) == PageState::absent && !context_.channel.used.test(page);
     if (unknown && context_.committed(page)) context_.admit(page, true, Arrival::fresh);

@@ -1,5 +1,7 @@
 #include "host/paging/fetching/zero_pages.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <utility>
 
 #include "host/paging/fetching/may_load.h"
@@ -47,9 +49,9 @@ bool enter_written_pages(Context& context, PageRange pages, std::span<const Resi
   return all_lifted;
 }
 
-// Maps as many of the first pages as it can, and returns those. Meanwhile they are guarded, so that a daemon
-// that took over would take none for clean.
-PageRange show(Context& context, PageRange pages) {
+// Enters the first pages as zeros, as many as `map` says have the kernel's page, and returns those. Meanwhile
+// they are guarded, so that a daemon that took over would take none for clean.
+PageRange enter_zeros(Context& context, PageRange pages, absl::FunctionRef<uint32_t(PageRange)> map) {
   channel::Channel& channel = context.channel;
   pages.count = context.table.take_for_zeros(pages);
   if (pages.count == 0) return pages;
@@ -57,7 +59,7 @@ PageRange show(Context& context, PageRange pages) {
   const bool had_guards = channel.guarded_as_parent.exchange(true);
   channel.getting_zeros = pages;
 
-  const PageRange mapped{pages.first, context.space.map_zero_page(pages)};
+  const PageRange mapped{pages.first, map(pages)};
   const bool is_protected = mapped.count != 0 && context.space.protect(mapped);
   const auto found = is_protected ? context.surroundings.resident(mapped) : std::nullopt;
   if (enter_written_pages(context, mapped, found.value_or(std::vector<ResidentRun>()))) {
@@ -68,6 +70,10 @@ PageRange show(Context& context, PageRange pages) {
   for (Page page = mapped.end(); page < pages.end(); ++page) context.table.set_state(page, PageState::absent);
   if (mapped.count != 0) context.space.wake(mapped);
   return mapped;
+}
+
+PageRange show(Context& context, PageRange pages) {
+  return enter_zeros(context, pages, [&](PageRange taken) { return context.space.map_zero_page(taken); });
 }
 
 }  // namespace
@@ -96,6 +102,14 @@ void show_zero_pages_in_extent_of(Context& context, Page read) {
     const PageRange run = empty_run_around(context, page);
     show(context, run);
     page = run.end() - 1;
+  }
+}
+
+void take_in_zero_pages(Context& context, PageRange pages) {
+  if (context.fork != ForkStage::none || !context.channel.ends.both_have(channel::kZeroPages)) return;
+  for (const ResidentRun& run : context.surroundings.resident(pages).value_or(std::vector<ResidentRun>())) {
+    if (run.zeros && context.committed(run.pages.first) && context.channel.used.all(false, run.pages))
+      enter_zeros(context, run.pages, [](PageRange taken) { return taken.count; });
   }
 }
 

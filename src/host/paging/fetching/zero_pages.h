@@ -18,6 +18,8 @@ namespace farfence::host {
 [[nodiscard]] bool show_zero_pages(Context& context, const Fault& fault);
 // For a committed extent, in the daemon's turn at drops.
 void show_zero_pages_in_extent_of(Context& context, Page read);
+// Enters those of the pages that the process has moved here with the kernel's page of zeros.
+void take_in_zero_pages(Context& context, PageRange pages);
 // For a read of a page that has its zeros already, which is nearly always an old report. False to try again.
 [[nodiscard]] bool mend_zero_page(Context& context, Page page);
 // Makes dirty those of the pages that are shown zeros and may be written, until only `spare_frames` are free.

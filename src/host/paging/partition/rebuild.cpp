@@ -70,7 +70,7 @@ void adopt(PartitionCore& core, Page page, bool dirty, bool zeros) {
     return;
   }
   // A page that the process has moved here may have brought its protection along.
-  const bool arriving = core.context.channel.holds.stop(page, /*write=*/false);
+  const bool arriving = core.context.channel.holds.stop(page, /*write=*/false) && !zeros;
   // Releases up to 0.7.0 left some pages that they had called dirty protected, and unguarded.
   const bool was_dirty = core.context.channel.unprotected.test(page);
   const wire::Version version = core.context.table.version(page);
