@@ -1,12 +1,14 @@
-# Forks at the same moment pass a commit limit (open)
+# Forks at the same moment passed a commit limit
 
-**Found by** a model, which tried a limit that the manual stated for `user-commit-limit`. A run's `--commit-limit` has it too.
+**Found by** a model, which tried a limit that the manual stated for `user-commit-limit`. A run's `--commit-limit` had it too.
 
-**How it shows.** Four programs of one user had 50 MiB each, under a limit of 300. When they forked together, all four got a child, and the user had about 410 MiB, in three runs of three. With 0.3 s between the forks, three were refused.
-The donors grant that room, so no page is at risk.
+**How it showed.** Four programs of one user had 50 MiB each, under a limit of 300. When they forked together, all four got a child, and the user had about 410 MiB, in three runs of three. With 0.3 s between the forks, three were refused.
+The donors granted that room, so no page was at risk.
 
-**Cause,** read from the code. `Calls::try_fork` checks the limits with the child's extents added, before and after its snapshot, but charges nothing. They count only once the child has a partition, so each fork overlooks the others.
+**Cause.** `Calls::try_fork` checked the limits with the child's extents added, but charged nothing. They counted only once the child had a partition, so each fork overlooked the others.
 
-**Not tried.** The parent could be charged for its child from the first check on. That charge would have to pass to the child exactly once, and end on each way in which a `fork` can fail.
+**Fix.** The parent is charged for its child before the check, as an allocation is. The amount is one atomic number (`Advance`). The child takes it over as its own charge, or the parent's snapshot gives it back as it ends, whichever comes first. So it is never counted twice, and no way for a fork to fail needs code of its own.
 
-**Test.** `test_forks_at_once_keep_within_the_commit_limit` in `tests/system/test_refusals.py`, which is expected to fail.
+**Cost.** A fork that waits for repair holds its part of the limit meanwhile. Two that are charged in the same microsecond can both be refused where one would fit, as two allocations can.
+
+**Test.** `test_forks_at_once_keep_within_the_commit_limit` in `tests/system/test_refusals.py`. The simulator requires that no run is charged after its end.

@@ -116,7 +116,6 @@ print(hear().count(b"y"))
 """
 
 
-@pytest.mark.known_bug("forks-at-once-pass-a-limit", shows="past the limit", depends_on_timing=True)
 def test_forks_at_once_keep_within_the_commit_limit(make_cluster):
     cluster = make_cluster(donor_size="1G")
     children = int(cluster.run([sys.executable, "-c", FORKING_POOL], commit_limit="400M", attach="at-once").stdout)

@@ -39,9 +39,9 @@ struct RunTerms {
     reserved_extents = extents;
     return true;
   }
-  [[nodiscard]] bool would_pass_users_limit(uint64_t more_extents) const {
+  [[nodiscard]] bool passes_users_limit() const {
     const std::lock_guard lock(user->mutex);
-    return users_total_with(committed_extents + more_extents, reserved_extents) > user->limit_extents;
+    return user->taken_extents > user->limit_extents;
   }
   // Under the user's lock.
   [[nodiscard]] uint64_t users_total_with(uint64_t committed, uint64_t reserved) const {

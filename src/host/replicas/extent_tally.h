@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <memory>
 #include <optional>
 #include <span>
 
@@ -30,6 +32,10 @@ class ExtentTally {
   // Its extents count against that room, which never changes.
   void draw_on(SharedRoom room);
   [[nodiscard]] const SharedRoom& run_room() const { return run_room_; }
+
+  // Of a child of fork: the extents that its parent has charged to their run. Whichever of the two first sets
+  // this to zero answers for them.
+  std::shared_ptr<std::atomic<uint64_t>> advance;
 
   [[nodiscard]] uint64_t count_committed() const { return totals_.committed; }
   [[nodiscard]] ExtentTotals totals() const;

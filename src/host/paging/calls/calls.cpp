@@ -433,7 +433,8 @@ Calls::Verdict Calls::try_fork(Call& call, Outgoing& outgoing, Instant now) {
     if (context_.channel.holds.forking) claim = lost_snapshot_ ? Claim::repair : Claim::latency;
     snapshot_.reset();
     if (room_.give_back_unused()) charge_.review();
-    if (const Result<> allowed = charge_.check_limits(context_.map.tally().count_committed()); !allowed)
+    Advance advance(charge_);
+    if (const Result<> allowed = advance.raise(); !allowed)
       return refuse(call, Refusal::limit, allowed.error());
     auto child = context_.surroundings.expect_child();
     if (!child) return refuse(call, Refusal::host, child.error());
@@ -442,12 +443,13 @@ Calls::Verdict Calls::try_fork(Call& call, Outgoing& outgoing, Instant now) {
     repair_wait_->renew_hope(now);
     if (call.kind == Kind::fork_resume && context_.channel.holds.forking)
       repair_wait_->leave_repair_to_child();
-    snapshot_.emplace(context_, loader_, outbox_, eviction_, *repair_wait_, std::move(*child), now);
+    snapshot_.emplace(context_, loader_, outbox_, eviction_, *repair_wait_, std::move(*child),
+                      std::move(advance), now);
   }
   call.value = snapshot_->ticket();
   Verdict verdict = snapshot_->step(outgoing, budget_, now);
-  if (verdict == Refusal::none) {
-    if (const Result<> allowed = charge_.check_limits(context_.map.tally().count_committed()); !allowed)
+  if (verdict == Refusal::none) {  // First writes have gone on meanwhile.
+    if (const Result<> allowed = snapshot_->advance().raise(); !allowed)
       verdict = refuse(call, Refusal::limit, allowed.error());
   }
   if (verdict == Refusal::host) call.cause = Charge::kNoRoomForState;

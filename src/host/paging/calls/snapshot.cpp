@@ -46,18 +46,20 @@ void Inheritance::fill(channel::Channel& channel) const {
 }
 
 Snapshot::Snapshot(Context& context, Loader& loader, const Outbox& outbox, Eviction& eviction,
-                   RepairWait& repair_wait, ChildRecord child, Instant now)
+                   RepairWait& repair_wait, ChildRecord child, Advance advance, Instant now)
     : context_(context),
       loader_(loader),
       outbox_(outbox),
       eviction_(eviction),
       repair_wait_(repair_wait),
-      child_(std::move(child)) {
+      child_(std::move(child)),
+      advance_(std::move(advance)) {
   stage_ = ForkStage::repairing;
   child_.replicas->record.key = context.replicas.record.key;
   child_.replicas->record.ticket = context.replicas.record.ticket;
   child_.replicas->record.extra_copies = context.replicas.record.extra_copies;
   child_.replicas->map.tally().draw_on(context.run.room);
+  advance_.offer_to(child_.replicas->map.tally());
   repair_wait.avoid_crowded_donors(now);
 }
 

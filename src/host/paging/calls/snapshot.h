@@ -6,6 +6,7 @@
 #include "host/paging/calls/repair_wait.h"
 #include "host/paging/evicting/eviction.h"
 #include "host/paging/fetching/loader.h"
+#include "host/paging/room/charge.h"
 #include "host/replicas/budget.h"
 
 namespace farfence::host {
@@ -16,7 +17,7 @@ namespace farfence::host {
 class Snapshot {
  public:
   Snapshot(Context& context, Loader& loader, const Outbox& outbox, Eviction& eviction,
-           RepairWait& repair_wait, ChildRecord child, Instant now);
+           RepairWait& repair_wait, ChildRecord child, Advance advance, Instant now);
   Snapshot(const Snapshot&) = delete;
   ~Snapshot();
 
@@ -28,6 +29,7 @@ class Snapshot {
   [[nodiscard]] bool is_outgrown() const { return stage_ == ForkStage::none; }
   void on_grant_reply(const wire::Header& header, wire::Reader reader);
   [[nodiscard]] uint64_t ticket() const { return child_.ticket; }
+  [[nodiscard]] Advance& advance() { return advance_; }
 
   // Zero unless the fork is frozen.
   [[nodiscard]] ExtentTotals clone_totals();
@@ -56,6 +58,7 @@ class Snapshot {
   Eviction& eviction_;
   RepairWait& repair_wait_;
   ChildRecord child_;
+  Advance advance_;
   RoomClaim& claim_ = repair_wait_.claim();
   ForkStage& stage_ = context_.fork;
   Extent next_ = 0;  // Of the walk.

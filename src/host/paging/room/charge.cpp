@@ -7,6 +7,12 @@ namespace farfence::host {
 
 using channel::Refusal;
 
+Charge::Charge(Context& context) : context_(context) {
+  if (const auto& advance = context.map.tally().advance) charged_ = advance->exchange(0);
+  context.replicas.table_room.claim(charged_);
+  review();
+}
+
 void Charge::review() {
   const uint64_t extents = context_.map.tally().count_committed() + expected_;
   if (extents != charged_) context_.replicas.table_room.claim(extents);
@@ -16,20 +22,18 @@ void Charge::review() {
 
 void Charge::add(int64_t extents) { context_.run.count_committed(extents); }
 
-Result<> Charge::check_limits(uint64_t for_child) const {
+Result<> Charge::check_totals() const {
   const RunTerms& run = context_.run;
   const auto past = [](const char* limit, uint64_t extents) {
     return fail("{} is {}", limit, format_size(extents * kExtentBytes));
   };
-  if (expected_ + for_child == 0) return {};
-  if (run.committed_extents + for_child > run.run_limit_extents)
+  if (run.committed_extents > run.run_limit_extents)
     return past("the run's --commit-limit", run.run_limit_extents);
   if (context_.map.tally().count_committed() + expected_ > run.process_limit_extents)
     return past("the host's process-commit-limit", run.process_limit_extents);
   // Reserved room was judged when it was granted.
-  if (run.would_pass_users_limit(for_child) &&
-      run.committed_extents + for_child >
-          context_.fleet.reservations.assured(*run.room, context_.map.wanted()))
+  if (run.passes_users_limit() &&
+      run.committed_extents > context_.fleet.reservations.assured(*run.room, context_.map.wanted()))
     return past("the host's user-commit-limit", run.user->limit_extents);
   return {};
 }
@@ -48,6 +52,13 @@ std::string Charge::cause_of(Refusal refusal) const {
                             "services and for repair"
                           : "the donors have no room left but what is kept for repair";
   return cause + context_.fleet.reservations.name_largest_holders();
+}
+
+Result<> Advance::raise() {
+  const uint64_t more = minus_or_zero(parent_.context_.map.tally().count_committed(), extents_->load());
+  *extents_ += more;
+  parent_.add(static_cast<int64_t>(more));
+  return more == 0 ? Result<>() : parent_.check_totals();
 }
 
 }  // namespace farfence::host

@@ -9,7 +9,7 @@ namespace farfence::host {
 // One process's part in what its run and its user have committed, and the words for a refusal of more.
 class Charge {
  public:
-  explicit Charge(Context& context) : context_(context) { review(); }
+  explicit Charge(Context& context);
   Charge(const Charge&) = delete;
   ~Charge() { add(-static_cast<int64_t>(charged_)); }
 
@@ -24,8 +24,8 @@ class Charge {
   // After a takeover, the counts of the run, its user, reserved room and `state-dir` lack every process that
   // has yet to be restored. Until they are whole, no room is granted or refused.
   [[nodiscard]] bool counts_are_whole() const { return !context_.fleet.is_restoring(); }
-  // Whether all that is charged, and `for_child` more, is allowed.
-  [[nodiscard]] Result<> check_limits(uint64_t for_child = 0) const;
+  // Whether what is being asked for is allowed.
+  [[nodiscard]] Result<> check_limits() const { return expected_ == 0 ? Result<>() : check_totals(); }
   [[nodiscard]] Claim claim() const { return context_.run.latency_class ? Claim::latency : Claim::batch; }
 
   // Empty unless the donors refused.
@@ -34,11 +34,33 @@ class Charge {
       "the file system of the host's state-dir has no room for its page table";
 
  private:
+  friend class Advance;
+
   void add(int64_t extents);
+  [[nodiscard]] Result<> check_totals() const;
 
   Context& context_;
   uint64_t charged_ = 0;
   uint64_t expected_ = 0;
+};
+
+// What a parent is charged for the child that it prepares, so that forks at the same moment see each other.
+// It passes to the child's own Charge, or ends with this.
+class Advance {
+ public:
+  explicit Advance(Charge& parent) : parent_(parent) {}
+  Advance(Advance&&) = default;
+  ~Advance() {
+    if (extents_) parent_.add(-static_cast<int64_t>(extents_->exchange(0)));
+  }
+
+  // Raises it to all that the parent has now, and says whether that is allowed.
+  [[nodiscard]] Result<> raise();
+  void offer_to(ExtentTally& child) const { child.advance = extents_; }
+
+ private:
+  Charge& parent_;
+  std::shared_ptr<std::atomic<uint64_t>> extents_ = std::make_shared<std::atomic<uint64_t>>(0);
 };
 
 }  // namespace farfence::host
