@@ -25,7 +25,7 @@ from local_cluster import BUILD, FARFENCE, MiB, farfence, flags, wait_until  # n
 
 CLIENTS = BUILD / "tests" / "faults"
 PATIENCE = 60
-ROLES = "rbwslafpxvhjkeoi"
+ROLES = "rbwslafpxvhjkeoidn"
 MAPPING = re.compile(rb"(?ms)^([0-9a-f]+)-([0-9a-f]+) .*?\nPrivate_Dirty: +(\d+) kB.*?\nAnonymous: +(\d+) kB"
                      rb".*?\nVmFlags:([^\n]*)")
 
@@ -139,11 +139,11 @@ class Recorder:
         else:
             argv = [CLIENTS / "recorder_library", *work, socket, name, reserve, limit, commit_limit,
                     [None, "latency", "batch"].index(run_class), copies or 0]
-            if seals or set("fmpxvjke") & set(roles):  # These fork, or make memory calls of their own.
+            if seals or set("fmpxvjkedn") & set(roles):  # These fork, or make memory calls of their own.
                 argv = [FARFENCE, "run", "--heap=local", f"--socket={socket}", "--", *argv]
         self.process = spawn(list(map(str, argv)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         await_ok(self.process, f"{name} to fill its memory")
-        if 0 < reserve <= size and not set("mpxvjk") & set(roles):  # Those roles discard and protect their own pages.
+        if 0 < reserve <= size and not set("mpxvjkd") & set(roles):  # Those roles discard and protect their own pages.
             self.watch_reservation(reserve)
 
     def note_terms(self, **terms):
@@ -241,7 +241,7 @@ def main():
     terms = {"roles": args.roles, "size": args.mib * MiB, "limit": args.mib * MiB // 8}
     recorders = [Recorder(args.record, args.socket, "plain", args.seed, plain=True, **terms),
                  Recorder(args.record, args.socket, "library", args.seed + 1, reserve=args.mib * MiB // 16,
-                          **{**terms, "roles": re.sub("[mpxvjk]", "w", args.roles)})]
+                          **{**terms, "roles": re.sub("[mpxvjkd]", "w", args.roles)})]
     sampler = None if status_words is None else sample_status(args.record,
                                                               lambda *words: farfence(*words, *status_words))
     for recorder in recorders:

@@ -11,10 +11,13 @@ import time
 
 import pytest
 
+from cgroups import CpuCgroup, made_or_skipped
 from containers.test_recorded import boxed_recorder
 from engines import Runc
 from hosts.test_large_processes import start_large
+from hosts.test_successors import replace
 from local_cluster import MiB, execute, read_unless_gone, wait_until
+from moments import MADVISE, MLOCK2, MUNLOCK, destroy_once_allowed, return_old_store, take_over_during_call
 from record import PATIENCE
 from runs import ask, next_line, tell
 from test_mixed_changes import Fleet, change_keys_and_delete_files
@@ -168,6 +171,63 @@ def test_soak_with_changes(own_network, make_cluster, seed):
             change_keys_and_delete_files(rig, dice, lambda: disturb(rig, dice, working))
         figures = rig.verify()
     assert figures["resident_samples"] > 0 and figures["samples_below_reservation"] == 0
+
+
+@pytest.mark.parametrize("seed", map(int, os.environ.get("SOAK_SEEDS", "1").split()))
+def test_soak_of_calls_through_takeovers(make_rig, seed):
+    """Threads discard and lock pages that donors have. Some are throttled, and some stopped inside a call."""
+    rig = make_rig(donors=4, cache="192M")
+    service = {"plain": True, "size": MiB, "reserve": 16 * MiB, "limit": 16 * MiB}
+    stopped, throttled = (rig.recorder(name, roles="dd", **service) for name in ("stopped", "throttled"))
+    rig.recorder("crowded", plain=True, roles="dddddd", size=MiB, limit=8 * MiB, run_class="latency")
+    locking = rig.recorder("locking", plain=True, roles="n", size=16 * MiB, limit=4 * MiB)
+    dice = random.Random(seed)
+    with made_or_skipped(CpuCgroup, 0.1) as cgroup:
+        try:
+            cgroup.enter(throttled.process.pid)
+            for recorder in rig.running():
+                recorder.do("work")
+            end_at = time.monotonic() + SECONDS
+            while time.monotonic() < end_at:
+                way = dice.choice([signal.SIGKILL, signal.SIGUSR2, signal.SIGTERM])
+                aim = dice.choice([(stopped, MADVISE), (locking, MLOCK2), (locking, MUNLOCK), None, None])
+                take_over_during_call(rig, *aim, way) if aim else replace(rig, way)
+                if dice.random() < 0.1:
+                    destroy_once_allowed(rig, dice.choice(rig.donors))
+                rig.await_progress(100)
+            assert cgroup.periods_throttled() > 0
+            rig.verify()
+        finally:
+            throttled.process.kill()
+
+
+@pytest.mark.parametrize("seed", map(int, os.environ.get("SOAK_SEEDS", "1").split()))
+def test_soak_of_returning_stores(make_rig, seed):
+    """A donor returns with an old store beside a cut or a pause, and another is lost as soon as status allows.
+
+    Most recorders rest meanwhile, since their writes would mend what the store lacks.
+    """
+    rig = make_rig(donors=3, donor_mib=DONOR_MIB)
+    resting = [rig.recorder("resting", roles="s", size=mib * MiB, limit=MiB) for mib in (32, 128)]
+    rig.recorder("working", plain=True, size=8 * MiB).do("work")
+    dice = random.Random(seed)
+    end_at = time.monotonic() + SECONDS
+    while time.monotonic() < end_at:
+        returner, victim = dice.sample(rig.donors, 2)
+        rig.pause(returner)
+        old = rig.copy_store(returner)
+        rig.resume(returner)
+        for recorder in resting:
+            recorder.do("work").await_progress(recorder.piece // 4096)
+            recorder.do("rest")
+        rig.await_health()
+        return_old_store(rig, dice, returner, old)
+        rig.await_health()
+        destroy_once_allowed(rig, victim)
+        rig.await_health()
+        for recorder in resting:
+            recorder.do("sweep")
+    rig.verify()
 
 
 def test_forks_are_refused_only_while_unequal_donors_lack_room(make_rig):

@@ -1,5 +1,6 @@
 # The recording client, built twice: as a program that knows nothing of farfence, and on libfarfence.
-add_library(recorder OBJECT recorder.cpp worker.cpp worker_habits.cpp worker_heap.cpp worker_holds.cpp worker_programs.cpp)
+add_library(recorder OBJECT recorder.cpp worker.cpp worker_calls.cpp worker_habits.cpp worker_heap.cpp
+  worker_holds.cpp worker_programs.cpp)
 target_include_directories(recorder PRIVATE ${PROJECT_SOURCE_DIR}/tests/programs/behaviour)
 target_link_libraries(recorder PUBLIC fmt::fmt Threads::Threads jemalloc_stand_in -l:liburing.a)
 add_executable(recorder_plain memory_plain.cpp)

@@ -27,7 +27,7 @@ thread_local sigjmp_buf* on_bus_error = nullptr;
 }  // namespace
 
 void catch_bus_errors() {
-  struct sigaction action{};
+  struct sigaction action {};
   action.sa_flags = SA_NODEFER;
   action.sa_handler = [](int number) {
     if (on_bus_error != nullptr) siglongjmp(*std::exchange(on_bus_error, nullptr), 1);
@@ -46,7 +46,7 @@ Worker::Worker(const Region& region, Role role, size_t index, size_t workers, ui
       history_(std::move(history)) {
   if (role == Role::starter) write_command();
   if (role != Role::purger && role != Role::splitter && role != Role::mover && role != Role::trimmer &&
-      role != Role::sealer)
+      role != Role::sealer && role != Role::discarder)
     return;
   void* address = nullptr;
   FARFENCE_CHECK(allocate(kPatchPages * kPageBytes, &address) == FARFENCE_OK);
@@ -136,6 +136,8 @@ void Worker::seal() {
 // Half of the accesses go to a sixteenth of the pages, so that some are written again as they leave.
 void Worker::step() {
   const uint32_t pages = region_.pages();
+  if (role_ == Role::discarder) return discard_stored_pages();
+  if (role_ == Role::locker) return read_on_and_lock();
   if (patch_ != nullptr) return purge();
   if (role_ == Role::heaper) return change_heap();
   if (role_ == Role::hinter) return access_prefetched();

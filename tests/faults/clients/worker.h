@@ -30,6 +30,8 @@ enum class Role : char {
   holder = 'o',     // A writer that leaves pages in a pipe. No thread of its process may fork.
   sealer = 'm',     // A purger that also maps briefly, frees lazily, and seals long runs of pages.
   pinner = 'i',     // A writer that also writes by reads, which have long pinned their pages.
+  discarder = 'd',  // In a patch of its own, discards pages that are both resident and on donors.
+  locker = 'n',     // Reads every page in order, and keeps a few of the latest locked.
 };
 
 // The memory that all workers use, in equal pieces.
@@ -84,6 +86,8 @@ class Worker {
   void purge();
   void keep_a_habit();
   void move_patch();
+  void discard_stored_pages();
+  void read_on_and_lock();
   void access_prefetched();
 
   void access_heap_block(uint32_t block, bool write);
@@ -112,6 +116,7 @@ class Worker {
   std::array<std::span<std::byte>, kHeapBlocks> heap_{};
   uint32_t heap_blocks_ = 0;
   std::array<void*, 2> ballast_{};
+  std::array<std::byte*, 32> locked_{};
   std::vector<char*> command_;  // A starter's next arguments, which have a page to themselves.
   std::array<uint32_t, 8> prefetched_{};
   uint32_t forks_ = 0;
