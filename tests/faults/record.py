@@ -25,7 +25,7 @@ from local_cluster import BUILD, FARFENCE, MiB, farfence, flags, wait_until  # n
 
 CLIENTS = BUILD / "tests" / "faults"
 PATIENCE = 60
-ROLES = "rbwslafpxvhjkeoidn"
+ROLES = "rbwslafpxvhjkeoidun"
 MAPPING = re.compile(rb"(?ms)^([0-9a-f]+)-([0-9a-f]+) .*?\nPrivate_Dirty: +(\d+) kB.*?\nAnonymous: +(\d+) kB"
                      rb".*?\nVmFlags:([^\n]*)")
 

@@ -180,7 +180,7 @@ def test_soak_of_calls_through_takeovers(make_rig, seed):
     service = {"plain": True, "size": MiB, "reserve": 16 * MiB, "limit": 16 * MiB}
     stopped, throttled = (rig.recorder(name, roles="dd", **service) for name in ("stopped", "throttled"))
     rig.recorder("crowded", plain=True, roles="dddddd", size=MiB, limit=8 * MiB, run_class="latency")
-    locking = rig.recorder("locking", plain=True, roles="n", size=16 * MiB, limit=4 * MiB)
+    locking = rig.recorder("locking", plain=True, roles="un", limit=8 * MiB, run_class="latency")
     dice = random.Random(seed)
     with made_or_skipped(CpuCgroup, 0.1) as cgroup:
         try:

@@ -137,7 +137,8 @@ void Worker::seal() {
 void Worker::step() {
   const uint32_t pages = region_.pages();
   if (role_ == Role::discarder) return discard_stored_pages();
-  if (role_ == Role::locker) return read_on_and_lock();
+  if (role_ == Role::locker) return lock_behind_sweeper();
+  if (role_ == Role::sweeper) return sweep_on();
   if (patch_ != nullptr) return purge();
   if (role_ == Role::heaper) return change_heap();
   if (role_ == Role::hinter) return access_prefetched();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <optional>
 #include <span>
 #include <stop_token>
@@ -31,13 +32,15 @@ enum class Role : char {
   sealer = 'm',     // A purger that also maps briefly, frees lazily, and seals long runs of pages.
   pinner = 'i',     // A writer that also writes by reads, which have long pinned their pages.
   discarder = 'd',  // In a patch of its own, discards pages that are both resident and on donors.
-  locker = 'n',     // Reads every page in order, and keeps a few of the latest locked.
+  sweeper = 'u',    // Reads every page in order, quickly, and records only a few.
+  locker = 'n',     // Keeps a few of a sweeper's latest pages locked.
 };
 
 // The memory that all workers use, in equal pieces.
 struct Region {
   size_t piece_pages = 0;
   std::vector<std::byte*> pieces;
+  static inline std::atomic<uint32_t> swept = 0;  // Pages that sweepers have read.
 
   [[nodiscard]] uint32_t pages() const { return static_cast<uint32_t>(piece_pages * pieces.size()); }
 };
@@ -87,7 +90,8 @@ class Worker {
   void keep_a_habit();
   void move_patch();
   void discard_stored_pages();
-  void read_on_and_lock();
+  void sweep_on();
+  void lock_behind_sweeper();
   void access_prefetched();
 
   void access_heap_block(uint32_t block, bool write);

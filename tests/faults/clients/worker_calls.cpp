@@ -23,18 +23,25 @@ void Worker::discard_stored_pages() {
   touch(false);
 }
 
-// As a cache locks its hot entries. What it has lately read is what the evictor is about to drop. The pages
-// stay clean, and a lock that is refused changes nothing.
-void Worker::read_on_and_lock() {
-  constexpr uint32_t kReadsForEachLock = 4;
-  constexpr uint32_t kRecentPages = 1024;
+// SIGBUS on a page that is not recorded ends the program.
+void Worker::sweep_on() {
+  for (int left = 62; left != 0; --left)
+    std::ignore = *reinterpret_cast<volatile char*>(address_of(Region::swept++ % region_.pages())) + 0;
+  access(Region::swept++ % region_.pages(), false);
+}
+
+// As a cache locks its hot entries. What a sweeper has lately read is what the evictor is about to drop. The
+// pages stay clean, and a lock that is refused changes nothing.
+void Worker::lock_behind_sweeper() {
+  constexpr uint32_t kRecentPages = 2048;
   constexpr uint32_t kLockedPages = 4;
   const uint32_t pages = region_.pages();
-  for (uint32_t reads = 0; reads < kReadsForEachLock; ++reads) access(steps_++ % pages, false);
+  const uint32_t recent = (Region::swept - dice_.below(kRecentPages)) % pages;
   std::byte*& locked = locked_.at(dice_.below(locked_.size()));
   if (locked != nullptr) munlock(locked, kLockedPages * kPageBytes);
-  locked = address_of(std::min<uint32_t>((steps_ - dice_.below(kRecentPages)) % pages, pages - kLockedPages));
+  locked = address_of(std::min(recent, pages - kLockedPages));
   mlock2(locked, kLockedPages * kPageBytes, MLOCK_ONFAULT);
+  if (dice_.chance(0.05)) access(recent, false);
 }
 
 }  // namespace farfence::faults
