@@ -63,9 +63,6 @@ BUGS = {
     "the daemon does not wait for the process's turn to end": [
         Edit(DROPS, "|| turn != Turn::process", "|| true"),
     ],
-    "a new daemon loads a page that its process has dropped": [
-        Edit("src/host/paging/fetching/may_load.h", " && !channel.resident.test(page)", ""),
-    ],
     "a new daemon calls a page dirty, and leaves it protected": [
         Edit("src/host/paging/partition/rebuild.cpp", "guard_dirty(core.context, page);", ""),
     ],

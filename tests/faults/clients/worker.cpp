@@ -27,7 +27,7 @@ thread_local sigjmp_buf* on_bus_error = nullptr;
 }  // namespace
 
 void catch_bus_errors() {
-  struct sigaction action {};
+  struct sigaction action{};
   action.sa_flags = SA_NODEFER;
   action.sa_handler = [](int number) {
     if (on_bus_error != nullptr) siglongjmp(*std::exchange(on_bus_error, nullptr), 1);

@@ -22,9 +22,11 @@ void Drops::forget_listed() {
 }
 
 bool Drops::account_for(Page page) {
-  return table_.state(page) != PageState::absent || !resident_.test(page) || while_still([&] {
-           if (table_.state(page) == PageState::absent) table_.mark_unmapped({page, 1});
-         });
+  if (!resident_.test(page) || table_.state(page) != PageState::absent) return true;
+  // If the whole list lacks it, the bit was merely left over.
+  return while_still([&] {
+    if (table_.state(page) == PageState::absent) table_.mark_unmapped({page, 1});
+  });
 }
 
 void Drops::forget(Page page) {

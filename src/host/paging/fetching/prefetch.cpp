@@ -65,8 +65,7 @@ void Prefetch::warm() {
   const uint64_t frames = context_.frames.frames_to_warm(table.held() + context_.policy.headroom());
   if (frames == 0) return;
   ReadAhead ahead;
-  if (!context_.policy.choose_to_warm(
-          frames, [&](Extent extent) { return table.written(extent); }, ahead))
+  if (!context_.policy.choose_to_warm(frames, [&](Extent extent) { return table.written(extent); }, ahead))
     context_.frames.end_warming();
   start(ahead);
 }
