@@ -59,6 +59,8 @@ A host's copies are those in its slots, and its spares. A spare of a daemon that
 
 Add 400,000,000 to a seed of any kind, and donors repeat their last answer for a page before each new one. The host then gets old pages that open, while it waits for their successors.
 
+Seeds from 18,000,000,000 on bring a donor back with an old or damaged store while the host is cut off or away, or another donor drains. In every seed, each step is followed by a check that a copy which counts has every page that relies on it.
+
 ## Sieges
 
 Seeds from 1,000,000,000 on have up to seven donors, and faults that last for minutes, pile up and heal one by one. Each takes about 0.35 s.

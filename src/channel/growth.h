@@ -24,10 +24,11 @@ inline constexpr Features kMoreNudges = 1 << 5;  // See MoreNudges.
 inline constexpr Features kLooks = 1 << 8;       // See Looks.
 inline constexpr Features kZeroPages = 1 << 12;  // See ZeroPages.
 inline constexpr Features kGoals = 1 << 20;      // See RunSpec::slowdown_thousandths.
-inline constexpr Features kChecks = 1 << 24;     // See ExtentRecord::checked_under.
+inline constexpr Features kChecks = 1 << 24;     // Retired.
+inline constexpr Features kProofs = 1 << 28;     // See ExtentRecord::proved_under.
 // Those of this release.
 inline constexpr Features kFeatures =
-    kSyntheticNonces | kMigrations | kSecondNames | kMoreNudges | kLooks | kZeroPages | kGoals | kChecks;
+    kSyntheticNonces | kMigrations | kSecondNames | kMoreNudges | kLooks | kZeroPages | kGoals | kProofs;
 // Those of the earliest release that this one works with. Its state and its runs all need them.
 inline constexpr Features kLeastFeatures = kSyntheticNonces;
 inline constexpr std::string_view kEarliestRelease = "0.6.1";

@@ -3,7 +3,7 @@ add_library(farfence_sim STATIC
   model/evictor.cpp model/memory.cpp model/process.cpp model/program.cpp model/program_calls.cpp
   nodes/daemon.cpp nodes/donor_node.cpp nodes/host_node.cpp nodes/service.cpp nodes/workers.cpp
   double_deaths.cpp families.cpp forgery.cpp mischief.cpp promises.cpp reserved_room.cpp scenario.cpp siege.cpp
-  full_racks.cpp wellbeing.cpp world.cpp)
+  full_racks.cpp returns.cpp wellbeing.cpp world.cpp)
 target_include_directories(farfence_sim PUBLIC ..)
 target_link_libraries(farfence_sim PUBLIC farfence_donor farfence_pager)
 
@@ -41,6 +41,7 @@ simulate(simulator.forks.touch 9500000001 20 3)
 simulate(simulator.brim 12500000001 200 10)
 simulate(simulator.racks 15000000001 40 4)
 simulate(simulator.racks.touch 15500000001 20 2)
+simulate(simulator.returns 18000000001 80 10)
 # Rare situations: a pause before two deaths on full donors; a death that fills one of three domains; and a refused
 # fork that takes a waiting write's room back.
 simulate(simulator.three.full 3000031315 1 1)

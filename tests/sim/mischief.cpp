@@ -133,35 +133,49 @@ void Mischief::damage(DonorNode& donor) {
   if (&donor == dead_ || (!reckless_ && damaged.any() && !damaged[donor.plan().id])) return;
   const uint64_t choice = stage_.dice.below(5);
   if (choice == 0 && !donor.has_snapshot()) {
-    donor.take_snapshot();
-    snapshot_needs_checks_[donor.plan().id] = world_.promises.damage_needs_checks;
+    back_up(donor);
     return later(stage_.draw(1ms, longest_), [this, &donor] { damage(donor); });
   }
+  if (donor.has_snapshot()) return restore(donor);
+  if (choice == 1 && donor.store() != nullptr) return rot(donor);
+  choice == 2 ? corrupt(donor) : destroy(donor, choice == 3);
+}
 
+void Mischief::back_up(DonorNode& donor) {
+  donor.take_snapshot();
+  snapshot_needs_checks_[donor.plan().id] = world_.promises.damage_needs_checks;
+}
+
+void Mischief::restore(DonorNode& donor, std::optional<Duration> absence) {
   mark_damaged(donor);
-  if (donor.has_snapshot()) {
-    const bool whole = stage_.dice.chance(0.5);
-    stage_.note(donor.name(),
-                whole ? "a donor restarts with old pages" : "a donor restarts with a torn copy of its store");
-    restart_donor(donor);
-    whole ? donor.roll_back() : donor.roll_back_some_bodies();
-    world_.promises.damage_needs_checks |= snapshot_needs_checks_[donor.plan().id];
-  } else if (choice == 1 && donor.store() != nullptr) {
-    stage_.note(donor.name(), "pages rot in a running donor");
-    donor.corrupt_pages();
-    world_.promises.damage_needs_checks = true;
-    later(stage_.draw(1ms, Conditions::kLongestDelay - 10ms), [&donor] {
-      for (uint32_t left = kLargestCapacity; left > 0 && donor.store() != nullptr; --left)
-        donor.store()->scrub_next();
-    });
-  } else if (choice == 2) {
-    stage_.note(donor.name(), "a donor restarts with a corrupted store");
-    restart_donor(donor);
-    donor.corrupt_anything();
-    world_.promises.damage_needs_checks = true;
-  } else {
-    return destroy(donor, choice == 3);
-  }
+  const bool whole = stage_.dice.chance(0.5);
+  stage_.note(donor.name(),
+              whole ? "a donor restarts with old pages" : "a donor restarts with a torn copy of its store");
+  restart_donor(donor, absence);
+  whole ? donor.roll_back() : donor.roll_back_some_bodies();
+  world_.promises.damage_needs_checks |= snapshot_needs_checks_[donor.plan().id];
+  world_.promises.check_everything();
+}
+
+void Mischief::rot(DonorNode& donor) {
+  mark_damaged(donor);
+  stage_.note(donor.name(), "pages rot in a running donor");
+  donor.corrupt_pages();
+  world_.promises.damage_needs_checks = true;
+  world_.promises.rotting.set(donor.plan().id);
+  later(stage_.draw(1ms, Conditions::kLongestDelay - 10ms), [&donor] {
+    for (uint32_t left = kLargestCapacity; left > 0 && donor.store() != nullptr; --left)
+      donor.store()->scrub_next();
+  });
+  world_.promises.check_everything();
+}
+
+void Mischief::corrupt(DonorNode& donor, std::optional<Duration> absence) {
+  mark_damaged(donor);
+  stage_.note(donor.name(), "a donor restarts with a corrupted store");
+  restart_donor(donor, absence);
+  donor.corrupt_anything();
+  world_.promises.damage_needs_checks = true;
   world_.promises.check_everything();
 }
 
@@ -241,18 +255,31 @@ void Mischief::kill_daemon(HostNode& host, std::optional<Duration> absence) {
 void Mischief::cut(NodeId node) {
   const uint64_t directions = stage_.between(1, 3);
   const double share = stage_.dice.chance(0.5) ? 1 : 0.4;
-  std::vector<std::pair<NodeId, NodeId>> links;
+  Links links;
   for (NodeId other = 0; other < world_.donors.size() + world_.hosts.size(); ++other) {
     if (!stage_.dice.chance(share)) continue;
     if ((directions & 1) != 0) links.emplace_back(node, other);
     if ((directions & 2) != 0) links.emplace_back(other, node);
   }
   stage_.note(fmt::format("{}", links), directions == 3 ? "links are cut" : "links are cut one way");
+  cut(links);
+}
+
+void Mischief::isolate(HostNode& host, Duration time) {
+  Links links;
+  for (const DonorNode& donor : world_.donors) links.emplace_back(donor.plan().id, host.state().id);
+  stage_.note(host.state().name, "a host hears no donor");
+  cut(links, time);
+}
+
+void Mischief::cut(const Links& links, std::optional<Duration> time) {
   for (const auto& [from, to] : links) stage_.network.cut(from, to);
-  for_a_while([this, links] {
-    stage_.trace("{} are mended", links);
-    for (const auto& [from, to] : links) stage_.network.mend(from, to);
-  });
+  for_a_while(
+      [this, links] {
+        stage_.trace("{} are mended", links);
+        for (const auto& [from, to] : links) stage_.network.mend(from, to);
+      },
+      time);
 }
 
 void Mischief::spoil_network() {

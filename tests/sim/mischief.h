@@ -17,6 +17,12 @@ class Mischief {
   void fail_one_donor();
   // With its pages, after `absence`.
   void restart_donor(DonorNode& donor, std::optional<Duration> absence = {});
+  // These two restart it after `absence`: with all or part of its backup, or with rubbish in its store.
+  void restore(DonorNode& donor, std::optional<Duration> absence = {});
+  void corrupt(DonorNode& donor, std::optional<Duration> absence = {});
+  void back_up(DonorNode& donor);
+  // Cuts it off from every donor.
+  void isolate(HostNode& host, Duration time);
   // Kills or pauses its daemon, for long enough that donors may step in.
   void send_away(HostNode& host, Duration absence);
   // It comes back empty, unless this is for good and the fleet can do without it.
@@ -37,15 +43,19 @@ class Mischief {
   [[nodiscard]] DonorNode* dead_donor() const { return dead_; }
 
  private:
+  using Links = std::vector<std::pair<NodeId, NodeId>>;
+
   void for_a_while(Task undo, std::optional<Duration> time = {});
   void later(Duration delay, Task task);
   void extend(Instant& paused_until);
 
   void damage(DonorNode& donor);
+  void rot(DonorNode& donor);
   void mark_damaged(const DonorNode& donor);
   void pause(DonorNode& donor);
   void stop_a_process();
   void cut(NodeId node);
+  void cut(const Links& links, std::optional<Duration> time = {});
   [[nodiscard]] bool can_do_without(const DonorNode& lost) const;
 
   World& world_;

@@ -51,8 +51,12 @@ BUGS = {
         Edit("src/host/replicas/commitment.cpp", "!map_.write_targets(extent).empty()", "!map_.copies(extent).empty()"),
     ],
     "a new daemon trusts a copy that has missed a write": [
-        Edit("src/host/replicas/extent_map.cpp", "  record_.extents[extent].checked_under.store(",
-             "  if (hash != 0) record_.extents[extent].checked_under.store("),
+        Edit("src/host/replicas/extent_map.cpp", "  record_.extents[extent].proved_under.store(",
+             "  if (hash != 0) record_.extents[extent].proved_under.store("),
+    ],
+    "a check is recorded under a generation in which it was not made": [
+        Edit("src/host/replicas/extent_map.cpp", "if (copy.generation != 0) set_proof(extent, 0);",
+             "copy.generation = view()[copy.donor()].generation; record_check(extent);"),
     ],
     "zeros are mapped writable before they have room": [
         Edit("src/host/paging/plain_context.h", "is_writable(page) && committed(page)", "is_writable(page)"),

@@ -16,12 +16,18 @@ bool rests_on_donors(const Process& process, Page page) {
          !process.beyond_saving[page];
 }
 
+bool has_label(const DonorNode& donor, const donor::layout::CopyRecord& copy, const Process& process,
+               Page page) {
+  const donor::layout::Body* body = donor.body_of(copy);
+  const wire::Version version = process.record->versions[page];
+  return body != nullptr && version != 0 && body->labels[page % kExtentPages].version == version;
+}
+
 bool holds(const DonorNode& donor, const donor::layout::CopyRecord& copy, const PageSealer& sealer,
            const Process& process, Page page) {
+  if (!has_label(donor, copy, process, page)) return false;
   const donor::layout::Body* body = donor.body_of(copy);
-  if (body == nullptr) return false;
   const donor::layout::PageLabel& label = body->labels[page % kExtentPages];
-  if (label.version == 0 || label.version != process.record->versions[page]) return false;
   const wire::SealedPage sealed{body->pages[page % kExtentPages], label.seal};
   const uint64_t salt = label.placed_checksum - page % kExtentPages - page_checksum(sealed, label.version);
   std::array<std::byte, kPageBytes> plain;
@@ -142,6 +148,7 @@ void Promises::check_third_copy(const Process& process, Page page, DonorSet hold
 // Third copies may still be on their way, or lie unchecked on the donor that was damaged.
 void Promises::end_damage() {
   damaged.reset();
+  rotting.reset();
   damage_needs_checks &= std::ranges::any_of(
       hosts_, [](const HostNode& host) { return host.daemon()->fleet.thirds().missing != 0; });
   stored_thrice_.clear();
@@ -189,7 +196,7 @@ void Promises::after_daemon_step(const Service& service) {
     for (const host::Copy& spare : process.map->spares(extent)) spares.insert(spare.id());
     dropped_a_copy |= spares.size() < spares_before;
     if (dropped_a_copy) check_extent(process, extent);
-    if (!damage_needs_checks) check_labels_are_right(process, extent);
+    check_copies_that_count(process, extent);
   }
   check_reservation(service, watch);
   check_sums(*host_of(process).daemon());
@@ -213,19 +220,28 @@ void Promises::check_sums(const Daemon& daemon) const {
           daemon.host.name);
 }
 
-void Promises::check_labels_are_right(const Process& process, Extent extent) const {
+// Unless the host has yet to hear of its donor's present generation, a copy that counts has every page.
+void Promises::check_copies_that_count(const Process& process, Extent extent) const {
+  if (!process.map->committed(extent)) return;
   for (const host::Copy& copy : process.map->copies(extent)) {
-    if (!copy.complete || !copy.unchecked) continue;
+    if (!copy.complete || (copy.unchecked && damage_needs_checks)) continue;
     const auto donor = std::ranges::find_if(donors_, [&](const DonorNode& node) {
       return node.store() != nullptr && node.store()->generation(stage_.network.caller_of(process.host)) ==
                                             process.map->view()[copy.donor()].generation;
     });
-    if (donor == donors_.end()) continue;
-    ++stage_.tally["a copy counts before it is checked"];
-    for (const auto& [page, holders] : holders_of(process, extent)) {
-      require(holders[donor->plan().id] || process.record->versions[page] >= host::kLostMark,
-              "two copies: {} counts by its labels, and lacks page {} of {}", donor->name(), page,
-              process.name);
+    if (donor == donors_.end() || rotting[donor->plan().id]) continue;
+    const DonorNode::Records records = donor->find_copy(process.host, copy.id());
+    const std::optional<PageSealer> sealer =
+        copy.unchecked ? std::optional<PageSealer>(process.record->key) : std::nullopt;
+    if (copy.unchecked) ++stage_.tally["a copy counts before it is checked"];
+    for (Page page = used_pages(extent).first; page < used_pages(extent).end(); ++page) {
+      if (!rests_on_donors(process, page) || process.record->versions[page] >= host::kLostMark) continue;
+      const auto has_page = [&](const donor::layout::CopyRecord* record) {
+        return sealer ? holds(*donor, *record, *sealer, process, page)
+                      : has_label(*donor, *record, process, page);
+      };
+      require(std::ranges::any_of(records, has_page), "two copies: {} counts as {}, and lacks page {} of {}",
+              donor->name(), copy.unchecked ? "labelled right" : "checked", page, process.name);
     }
   }
 }

@@ -45,6 +45,7 @@ class Promises {
   void end_damage();
 
   DonorSet damaged;
+  DonorSet rotting;  // Of those, the ones that were running then, and so may not know of it.
   // Only reading the pages can find it. An old, copied or empty store must not count even before that.
   bool damage_needs_checks = false;
   // Data is destroyed only while every page is in two failure domains, so none may ever be lost.
@@ -77,7 +78,7 @@ class Promises {
                                               const Process& process, Page page);
   void check_stored(Process& process, PageRange pages, const NamedCopies& copies);
   void check_third_copy(const Process& process, Page page, DonorSet holders);
-  void check_labels_are_right(const Process& process, Extent extent) const;
+  void check_copies_that_count(const Process& process, Extent extent) const;
   void check_sums(const Daemon& daemon) const;
   void check_freed_frames(Process& process);
   void check_reservation(const Service& service, Watch& watch);

@@ -8,6 +8,7 @@
 #include "sim/mischief.h"
 #include "sim/model/program.h"
 #include "sim/reserved_room.h"
+#include "sim/returns.h"
 #include "sim/siege.h"
 #include "sim/wellbeing.h"
 
@@ -28,6 +29,8 @@ class Scenario {
   void run() {
     if (world_.is_besieged) {
       Siege(world_, mischief_).run();
+    } else if (world_.has_returns) {
+      return_beside_changes_of_health(world_, mischief_);
     } else if (world_.has_racks) {
       upset_full_racks(world_, mischief_);
     } else if (stage_.has_room_for_all) {

@@ -9,16 +9,17 @@ World::World(uint64_t seed, Tally& tally)
       is_besieged(seed % kFirstWithThree >= kFirstSiege && seed % kFirstWithThree < kFirstForgery),
       has_forger(seed % kFirstWithThree >= kFirstForgery),
       reserves_room(seed >= kFirstReservation && seed < kFirstFamily),
+      has_returns(seed >= kFirstReturn),
       is_tight(reserves_room || stage.dice.chance(seed % kFirstSiege >= kFirstTouch ? 0.5 : 0.25)) {
   stage.commits_on_touch = seed % kFirstSiege >= kFirstTouch;
   stage.donors_echo = seed % kFirstTouch >= kFirstEcho;
   promises.room_is_scarce = is_tight || is_besieged;
   stage.network.conditions.latency = stage.dice.chance(0.8) ? 5us : stage.draw(20us, 3ms);
-  if (seed >= kFirstFamily) {
+  if (seed >= kFirstFamily && !has_returns) {
     seed >= kFirstWithRacks ? set_up_racks() : set_up_for_family(seed >= kFirstTightFamily);
     return;
   }
-  stage.has_third_copies = reserves_room ? seed % 5 == 0 : seed >= kFirstWithThree;
+  stage.has_third_copies = reserves_room || has_returns ? seed % 5 == 0 : seed >= kFirstWithThree;
   const uint32_t donor_count = stage.between(3, is_besieged || stage.has_third_copies ? 7 : 5);
   const uint32_t domains =
       stage.dice.chance(is_besieged ? 0.5 : 0.7)

@@ -21,6 +21,9 @@ inline constexpr uint64_t kFirstTightFamily =
     4 * kFirstWithThree;  // It forks once, and then fills four donors.
 // From here on up to six hosts fill up to fourteen donors of mixed sizes, in racks.
 inline constexpr uint64_t kFirstWithRacks = 5 * kFirstWithThree;
+// From here on the first kinds of fleet come again, and donors return with bad stores as others' health
+// changes.
+inline constexpr uint64_t kFirstReturn = 6 * kFirstWithThree;
 
 // A small fleet drawn from a seed: three to five donors, and one or two hosts with a few processes each.
 struct World {
@@ -40,6 +43,7 @@ struct World {
   bool is_besieged;
   bool has_forger;
   bool reserves_room;
+  bool has_returns;
   bool is_tight;  // The donors have less room than the programs may ask for.
   bool has_racks = false;
   bool is_roomy = false;  // A fast network, and any one donor can be done without.

@@ -19,6 +19,9 @@ enum class Forgery : uint8_t {
 
 struct Copy {
   CopyRef ref;
+  // Its donor's, to which the rest applies. Zero until the donor has been heard. Only `follow_generations`
+  // changes it, and that doubts the copy if the change may have cost it pages.
+  uint64_t generation;
   bool granted;
   bool complete;          // It holds the latest version of every page whose frame may be reused.
   uint16_t failed_pulls;  // Syncs since it was last complete in which a source did not answer its donor.

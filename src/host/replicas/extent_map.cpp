@@ -64,8 +64,12 @@ bool ExtentMap::enter_recorded(Extent extent) {
       stored.copies[slot] = CopyRef{};
       continue;
     }
-    states()[extent].copies[slot] = {
-        .ref = copy, .granted = true, .complete = false, .doubted = stored.written, .all_unread = true};
+    states()[extent].copies[slot] = {.ref = copy,
+                                     .generation = view()[copy.donor].generation,
+                                     .granted = true,
+                                     .complete = false,
+                                     .doubted = stored.written,
+                                     .all_unread = true};
     if (stored.written && ((stored.suspect_copies >> slot & 1) != 0 || view()[copy.donor].forged))
       suspect_forgery(extent, copy.id);
   }
@@ -78,7 +82,7 @@ void ExtentMap::note_committed(std::span<const Extent> extents) {
   Alike is_at_rest(*this, [&](Extent extent) { return needs_nothing(extent); });
   for (const Extent extent : extents) {
     if (is_at_rest(extent)) {
-      set_checked_under(extent, circumstances(extent));
+      set_proof(extent, circumstances(extent));
     } else {
       record_check(extent);
       agenda_.add_changed(extent);
@@ -175,55 +179,59 @@ bool ExtentMap::take_view() {
 }
 
 void ExtentMap::catch_up(Extent extent, const FleetView& before) {
+  bool changed = follow_generations(extent);
   for (const Copy& copy : copies(extent)) {
     const DonorView& was = before[copy.donor()];
     const DonorView& is = view()[copy.donor()];
     if (is.forged && !was.forged && copy.granted && written(extent)) suspect_forgery(extent, copy.id());
     if (is.gone() || (!is.up() && !copy.granted)) {
       remove(extent, copy.id());
-    } else if (donors_.may_have_lost_pages(extent, was, is)) {
-      doubt(extent, copy.id());
     } else if (!same_health(was, is)) {
       rely_on_all(extent);
-      note_change(extent);
+      changed = true;
     }
   }
-  if (!settled(extent) && confirm_if_unchanged(extent)) note_change(extent);
-  for (const Copy& spare : spares(extent)) {
-    if (view()[spare.donor()].health != before[spare.donor()].health) note_change(extent);
-  }
+  for (const Copy& spare : spares(extent))
+    changed |= view()[spare.donor()].health != before[spare.donor()].health;
+  if (changed) note_change(extent);
 }
 
-void ExtentMap::doubt(Extent extent, wire::CopyId id) {
-  Copy& copy = states()[extent].copies.at(slot_of(extent, id));
-  set_incomplete(extent, copy, (copy.complete || copy.doubted) && written(extent));
+// Returns whether there is a change to note. The record is asked only about a donor that this daemon hears
+// for the first time. Any later generation is compared exactly.
+bool ExtentMap::follow_generations(Extent extent) {
+  bool changed = false;
+  for (Copy& copy : states()[extent].copies) {
+    if (copy.id() == 0) continue;
+    if (donors_.may_have_lost_pages(extent, copy)) {
+      if (copy.generation != 0) set_proof(extent, 0);
+      set_incomplete(extent, copy, /*doubted=*/(copy.complete || copy.doubted) && written(extent));
+      changed = true;
+    }
+    copy.generation = view()[copy.donor()].generation;
+  }
+  if (changed) confirm_if_unchanged(extent);
+  return changed;
 }
 
 // Zero unless every copy is granted, and its donor has been heard.
-uint32_t ExtentMap::circumstances(Extent extent) const {
+uint64_t ExtentMap::circumstances(Extent extent) const {
   uint64_t hash = record_.checks_voided.load(std::memory_order_relaxed);
   for (const Copy& copy : states()[extent].copies) {
     if (copy.id() == 0) continue;
-    const uint64_t generation = view()[copy.donor()].generation;
-    if (!copy.granted || generation == 0) return 0;
-    hash = scramble(scramble(hash + copy.id()) + generation);
+    if (!copy.granted || copy.generation == 0) return 0;
+    hash = scramble(scramble(hash + copy.id()) + copy.generation);
   }
-  return hash >> 32;
+  return hash;
 }
 
-bool ExtentMap::is_as_when_checked(Extent extent) const {
-  const uint32_t recorded = record_.extents[extent].checked_under.load(std::memory_order_relaxed);
-  return recorded != 0 && recorded == circumstances(extent);
-}
-
-// Its copies have lost nothing and missed nothing, so no donor need be asked.
-bool ExtentMap::confirm_if_unchanged(Extent extent) {
-  if (!is_as_when_checked(extent)) return false;
+// If its copies have lost nothing and missed nothing, no donor need be asked.
+void ExtentMap::confirm_if_unchanged(Extent extent) {
+  const uint64_t recorded = record_.extents[extent].proved_under.load(std::memory_order_relaxed);
+  if (recorded == 0 || recorded != circumstances(extent)) return;
   for (Copy& copy : states()[extent].copies) {
     copy.complete = copy.granted;
     copy.doubted = false;
   }
-  return true;
 }
 
 // A copy that is only in doubt leaves the record as it is, since its donor's generation decides that.
@@ -234,12 +242,12 @@ void ExtentMap::record_check(Extent extent) {
     return copy.id() != 0 && !copy.checked() && !copy.doubted && written(extent);
   };
   const auto& copies = states()[extent].copies;
-  if (std::ranges::all_of(copies, counts)) set_checked_under(extent, circumstances(extent));
-  if (std::ranges::any_of(copies, may_lack_pages)) set_checked_under(extent, 0);
+  if (std::ranges::all_of(copies, counts)) set_proof(extent, circumstances(extent));
+  if (std::ranges::any_of(copies, may_lack_pages)) set_proof(extent, 0);
 }
 
-void ExtentMap::set_checked_under(Extent extent, uint32_t hash) {
-  record_.extents[extent].checked_under.store(hash, std::memory_order_release);
+void ExtentMap::set_proof(Extent extent, uint64_t hash) {
+  record_.extents[extent].proved_under.store(hash, std::memory_order_release);
 }
 
 void ExtentMap::take_strays(const std::vector<Stray>& strays) {
@@ -274,8 +282,13 @@ void ExtentMap::drop_spare(Extent extent, CopyRef spare) {
 
 Copies ExtentMap::spares(Extent extent) const {
   Copies found;
-  for (auto [spare, end] = sets_->spares.equal_range(extent); spare != end; ++spare)
-    found.push_back({.ref = spare->second, .granted = true, .complete = false, .all_unread = true});
+  for (auto [spare, end] = sets_->spares.equal_range(extent); spare != end; ++spare) {
+    found.push_back({.ref = spare->second,
+                     .generation = view()[spare->second.donor].generation,
+                     .granted = true,
+                     .complete = false,
+                     .all_unread = true});
+  }
   return found;
 }
 
@@ -352,7 +365,7 @@ void ExtentMap::close_between(Extent first, Extent end) {
 }
 
 Copy ExtentMap::judged(Extent extent, Copy copy) const {
-  copy.complete &= !donors_.undermines(extent, copy.donor());
+  copy.complete = copy.complete && !donors_.undermines(extent, copy);
   return copy;
 }
 
@@ -446,20 +459,25 @@ size_t ExtentMap::complete_domains(Extent extent) const {
 void ExtentMap::enter(Extent extent, const Copy& copy) {
   FARFENCE_CHECK(is_restored());
   const size_t slot = slot_of(extent, 0);
-  set_checked_under(extent, 0);  // It may be a spare that was here when they were checked.
+  set_proof(extent, 0);  // It may be a spare that was here when they were checked.
   record_.extents[extent].copies.at(slot).store(copy.ref, std::memory_order_release);
   states()[extent].copies[slot] = copy;
   states()[extent].copies[slot].setbacks =
       copy.granted ? next_setback() : 0;  // A spare may have been here before.
 }
 
-void ExtentMap::add(std::span<const Extent> extents, CopyRef first, bool unchecked) {
+void ExtentMap::add(std::span<const Extent> extents, CopyRef first, std::optional<Original> original) {
+  take_view();  // The fleet chose the donor from a view that may be newer than this one.
+  const auto [generation, unchecked] = original.value_or(Original{view()[first.donor].generation});
   for (CopyRef copy = first; const Extent extent : extents) {
-    enter(extent, {.ref = copy, .dispensable = true, .unfilled = true, .unchecked = unchecked});
+    enter(extent, {.ref = copy,
+                   .generation = generation,
+                   .dispensable = true,
+                   .unfilled = true,
+                   .unchecked = unchecked});
     ++copy.id;
   }
   sets_->groups.count_copies(extents, first.donor, +1);
-  take_view();  // The fleet chose the donor from a view that may be newer than this one.
 }
 
 CopyRef ExtentMap::vacate(Extent extent, wire::CopyId id) {
@@ -486,9 +504,10 @@ void ExtentMap::remove(Extent extent, wire::CopyId id) {
 void ExtentMap::withdraw(Extent extent, wire::CopyId id) { fleet_.copies.disown(vacate(extent, id)); }
 
 void ExtentMap::set_granted(Extent extent, wire::CopyId id, bool cloned) {
+  std::ignore = follow_generations(extent);  // The change is noted below, or when the extent is committed.
   Copy& copy = states()[extent].copies.at(slot_of(extent, id));
   copy.granted = true;
-  // A clone is as good as its original, unless the donor has had a setback since it was asked for.
+  // A clone is as good as its original, unless the donor has had a setback since that was judged.
   copy.complete = !record_.extents[extent].written || (cloned && copy.setbacks == 0);
   copy.dispensable &= !copy.complete && !cloned;
   copy.unfilled &= !copy.complete;
@@ -500,11 +519,14 @@ void ExtentMap::set_granted(Extent extent, wire::CopyId id, bool cloned) {
 
 void ExtentMap::set_complete(Extent extent, wire::CopyId id, bool complete) {
   Copy& copy = states()[extent].copies.at(slot_of(extent, id));
-  if (!complete) return set_incomplete(extent, copy, /*doubted=*/false);
-  copy.complete = true;
-  copy.doubted = copy.unfilled = false;
-  copy.failed_pulls = 0;
-  rely_on_all(extent);
+  if (complete) {
+    copy.complete = true;
+    copy.doubted = copy.unfilled = false;
+    copy.failed_pulls = 0;
+    rely_on_all(extent);
+  } else {
+    set_incomplete(extent, copy, /*doubted=*/false);
+  }
   note_change(extent);
 }
 
@@ -513,7 +535,6 @@ void ExtentMap::set_incomplete(Extent extent, Copy& copy, bool doubted) {
   copy.doubted = doubted;
   copy.setbacks = next_setback();
   rely_on_all(extent);
-  note_change(extent);
 }
 
 void ExtentMap::set_audited(Extent extent, wire::CopyId id, wire::Depth depth) {
@@ -529,9 +550,9 @@ uint16_t ExtentMap::count_failed_pull(Extent extent, wire::CopyId id) {
 
 void ExtentMap::note_write(Page page, const Copies& targets) {
   const Extent extent = extent_of(page);
-  State& state = states()[extent];
-  for (size_t slot = 0; slot < kMaxCopies; ++slot) {
-    Copy& copy = state.copies[slot];
+  // No copy may bear an earlier generation than one in which it has taken a write.
+  if (donors_.has_walks() && follow_generations(extent)) note_change(extent);
+  for (Copy& copy : states()[extent].copies) {
     if (!copy.granted) continue;
     if (std::ranges::count(targets, copy.id(), &Copy::id) != 0) {
       if (copy.dispensable)
@@ -540,7 +561,7 @@ void ExtentMap::note_write(Page page, const Copies& targets) {
     }
     copy.setbacks = next_setback();
     note_unread(extent, copy.id(), PageSet().set(page % kExtentPages));  // It will have to pull that.
-    set_checked_under(extent, 0);
+    set_proof(extent, 0);
     if (!copy.complete && !copy.doubted) continue;
     copy.complete = copy.doubted = copy.unchecked = false;
     note_change(extent);

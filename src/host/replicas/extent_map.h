@@ -15,12 +15,21 @@ namespace farfence::host {
 
 struct Stray;
 
+// What is known of a complete copy that is to be cloned.
+struct Original {
+  uint64_t generation = 0;
+  bool unchecked = false;
+
+  auto operator<=>(const Original&) const = default;
+};
+
 // Where one partition's extents are, judged against its own snapshot of the fleet.
 //
 // A write goes to every granted copy on a donor that is up, and counts once all of them have acknowledged it.
 // They must span as many failure domains as the process wants copies, or two if no more can be had. A copy
 // that was left out is incomplete until a sync says otherwise. Every change puts the extent on the agenda,
-// for Repair to look at.
+// for Repair to look at. Each copy bears the generation of its donor in which it was judged, and counts, here
+// or for the next daemon, only while the donor has lost nothing of it since.
 //
 // Donors cannot open the pages that they pull, so two copies may both rest on one donor's word. A page of a
 // copy is *unread* if that may be so, until the host has read it there. No other copy is freed meanwhile.
@@ -108,10 +117,9 @@ class ExtentMap {
   void drop_spare(Extent extent, CopyRef spare);
   CopyRef vacate(Extent extent, wire::CopyId id);
 
-  // A clone is `unchecked` if its original is.
-  void add(Extent extent, CopyRef copy, bool unchecked = false) { add({&extent, 1}, copy, unchecked); }
-  // One to each, with names in a row.
-  void add(std::span<const Extent> extents, CopyRef first, bool unchecked = false);
+  void add(Extent extent, CopyRef copy) { add({&extent, 1}, copy); }
+  // One to each, with names in a row. A clone is only as good as its original was known to be.
+  void add(std::span<const Extent> extents, CopyRef first, std::optional<Original> original = {});
   // For a copy that has no page that is wanted, or that no longer exists.
   void remove(Extent extent, wire::CopyId id);
   // For one that was never granted, and whose name its donor may use for a stray.
@@ -154,13 +162,12 @@ class ExtentMap {
   [[nodiscard]] Copy judged(Extent extent, Copy copy) const;
   [[nodiscard]] size_t complete_domains(Extent extent) const;
   [[nodiscard]] int penalty_for_reading(const Copy& copy) const;
-  [[nodiscard]] uint32_t circumstances(Extent extent) const;
-  [[nodiscard]] bool is_as_when_checked(Extent extent) const;
-  bool confirm_if_unchanged(Extent extent);
+  [[nodiscard]] bool follow_generations(Extent extent);
+  [[nodiscard]] uint64_t circumstances(Extent extent) const;
+  void confirm_if_unchanged(Extent extent);
   void record_check(Extent extent);
-  void set_checked_under(Extent extent, uint32_t hash);
+  void set_proof(Extent extent, uint64_t hash);
   void publish_best(Extent extent);
-  void doubt(Extent extent, wire::CopyId id);
   void set_incomplete(Extent extent, Copy& copy, bool doubted);
   void take_strays(const std::vector<Stray>& strays);
   void enter(Extent extent, const Copy& copy);

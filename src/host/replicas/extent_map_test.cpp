@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "host/fleet/host_copies.h"
+#include "host/replicas/grants.h"
 #include "host/replicas/surplus.h"
 
 namespace farfence::host {
@@ -37,8 +38,8 @@ class ExtentMapTest : public testing::Test, Sender {
     if (header.kind != wire::Kind::heartbeat) return;
     header.stamp = generations_.at(to.port);
     const Name name = Name::from(std::to_string(to.port));
-    replies_[to].put(header).put(
-        wire::DonorInfo{.name = name, .failure_domain = name, .identity = to.port + 1});
+    replies_[to].put(header).put(wire::DonorInfo{
+        .name = name, .failure_domain = name, .identity = to.port + 1, .draining = draining_.at(to.port)});
   }
 
   void hear_donors() {
@@ -47,6 +48,7 @@ class ExtentMapTest : public testing::Test, Sender {
   }
 
   std::array<uint64_t, 3> generations_{1, 1, 1};
+  std::array<bool, 3> draining_{};
   std::map<Address, wire::Writer> replies_;
   Instant now_{1h};
   Mapping host_ = Mapping::zeroed(sizeof(HostRecord));
@@ -95,6 +97,32 @@ TEST_F(ExtentMapTest, TheNextDaemonCountsOnlyCopiesThatHaveMissedNothing) {
   generations_[0] = 7;
   hear_donors();
   EXPECT_EQ(in_doubt_for_next(), kExtents);
+}
+
+TEST_F(ExtentMapTest, ARestartBesideAnotherDonorsChangeOfHealthLeavesItsCopiesInDoubt) {
+  draining_[0] = true;
+  generations_[1] = 7;
+  hear_donors();
+  while (map_.refresh()) continue;
+  EXPECT_EQ(map_.tally().totals().single_copy, kExtents);
+  ExtentMap next(*record_.as<PartitionRecord>(), fleet_);
+  next.restore_all();
+  EXPECT_EQ(next.tally().totals().single_copy, kExtents);
+}
+
+TEST_F(ExtentMapTest, ACloneDoesNotCountIfItsParentHadYetToHearOfARestart) {
+  generations_[0] = 7;
+  hear_donors();
+  const Mapping record = Mapping::zeroed(sizeof(PartitionRecord));
+  ExtentMap child(*record.as<PartitionRecord>(), fleet_);
+  child.open(0);
+  record.as<PartitionRecord>()->extents[0].written = true;
+  Grants(child, fleet_).add_clones(std::array<Extent, 1>{0}, map_, {});
+  for (const Copy& clone : child.copies(0)) child.set_granted(0, clone.id(), /*cloned=*/true);
+  child.commit(0);
+  while (child.refresh()) continue;
+  ASSERT_EQ(child.copies(0).size(), 2);
+  for (const Copy& clone : child.copies(0)) EXPECT_EQ(clone.complete, clone.donor() != 0);
 }
 
 TEST_F(ExtentMapTest, ANewCopyOnAForgerCountsOnlyOnceItIsReadBack) {

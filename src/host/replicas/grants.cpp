@@ -74,19 +74,19 @@ void Grants::add_clones(std::span<const Extent> extents, const ExtentMap& parent
     std::vector<Extent> extents;
     std::vector<wire::CopyId> ids;
   };
-  std::map<std::pair<DonorIndex, bool>, Originals> by_donor_and_doubt;
+  std::map<std::pair<DonorIndex, Original>, Originals> alike;
   for (const Extent extent : extents) {
     for (const Copy& copy : parent.copies_up(extent)) {
       if (!copy.complete) continue;
-      Originals& originals = by_donor_and_doubt[{copy.donor(), copy.unchecked}];
+      Originals& originals = alike[{copy.donor(), {copy.generation, copy.unchecked}}];
       originals.extents.push_back(extent);
       originals.ids.push_back(copy.id());
     }
   }
-  for (const auto& [key, originals] : by_donor_and_doubt) {
-    const auto [donor, unchecked] = key;
+  for (const auto& [key, originals] : alike) {
+    const auto [donor, original] = key;
     const CopyRef first = fleet_.copies.add_on(donor, originals.extents.size());
-    map_.add(originals.extents, first, unchecked);
+    map_.add(originals.extents, first, original);
     for (size_t index = 0; index < originals.ids.size(); ++index) {
       ask({donor, ceiling},
           {.copy = first.id + index, .clone_of = originals.ids[index], .tag = originals.extents[index]});

@@ -67,13 +67,12 @@ bool KnownDonors::any_avoided(const Copies& copies) const {
   return std::ranges::any_of(copies, [&](const Copy& copy) { return view_[copy.donor()].avoided(); });
 }
 
-bool KnownDonors::undermines(Extent extent, DonorIndex donor) const {
-  return std::ranges::any_of(walks_, [&](const Walk& walk) {
-    const DonorView& was = walk.before[donor];
-    const DonorView& is = view_[donor];
-    return extent >= walk.next && ((is.forged && !was.forged && record_.extents[extent].written) ||
-                                   may_have_lost_pages(extent, was, is));
-  });
+bool KnownDonors::undermines(Extent extent, const Copy& copy) const {
+  const auto finds_forger = [&](const Walk& walk) {
+    return extent >= walk.next && view_[copy.donor()].forged && !walk.before[copy.donor()].forged &&
+           record_.extents[extent].written;
+  };
+  return may_have_lost_pages(extent, copy) || std::ranges::any_of(walks_, finds_forger);
 }
 
 bool KnownDonors::is_in_doubt(DonorIndex donor) const {
@@ -83,11 +82,12 @@ bool KnownDonors::is_in_doubt(DonorIndex donor) const {
   });
 }
 
-bool KnownDonors::may_have_lost_pages(Extent extent, const DonorView& was, const DonorView& is) const {
-  if (is.generation == was.generation) return false;
-  return !is.losses.explain(was.generation, is.generation) ||
-         std::ranges::any_of(is.losses.named, [&](const wire::Losses::Named& loss) {
-           return loss.generation > was.generation && may_share_pages(extent, loss.ticket);
+bool KnownDonors::may_have_lost_pages(Extent extent, const Copy& copy) const {
+  const DonorView& donor = view_[copy.donor()];
+  if (donor.generation == copy.generation) return false;
+  return !donor.losses.explain(copy.generation, donor.generation) ||
+         std::ranges::any_of(donor.losses.named, [&](const wire::Losses::Named& loss) {
+           return loss.generation > copy.generation && may_share_pages(extent, loss.ticket);
          });
 }
 

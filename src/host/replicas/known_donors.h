@@ -40,11 +40,12 @@ class KnownDonors {
   [[nodiscard]] bool has_walks() const { return !walks_.empty(); }
   Walk& oldest_walk() { return walks_.front(); }
   void end_oldest_walk() { walks_.pop_front(); }
-  // Whether a walk that has yet to come to the extent will find that its copy there is not complete.
-  [[nodiscard]] bool undermines(Extent extent, DonorIndex donor) const;
-  // Whether one may find that of any copy there.
+  // Whether the view has news that the copy is not complete, which no walk has yet brought to it.
+  [[nodiscard]] bool undermines(Extent extent, const Copy& copy) const;
+  // Whether it may have such news for any copy there.
   [[nodiscard]] bool is_in_doubt(DonorIndex donor) const;
-  [[nodiscard]] bool may_have_lost_pages(Extent extent, const DonorView& was, const DonorView& is) const;
+  // Since the copy's own generation.
+  [[nodiscard]] bool may_have_lost_pages(Extent extent, const Copy& copy) const;
 
  private:
   [[nodiscard]] bool may_share_pages(Extent extent, uint64_t ticket) const;

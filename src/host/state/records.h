@@ -90,11 +90,12 @@ struct alignas(64) ExtentRecord {
   std::atomic<bool> written;            // Until then its versions are all zero.
   std::atomic<uint8_t> suspect_copies;  // A bit for each of `copies` that counts only once it is read back.
   channel::Spare<1> spare;
-  // A hash of the copies and their donors' generations, when all were last complete and checked. It is
-  // cleared before any of them misses a write. So while it matches, they need no audit.
-  std::atomic<uint32_t> checked_under;
+  std::atomic<uint32_t> checked_under;                  // Retired.
   std::array<std::atomic<CopyRef>, kMaxCopies> copies;  // Each is recorded before its grant is asked for.
   std::atomic<uint64_t> shared_since;                   // Retired.
+  // A hash of the copies and of the generations in which they were last all complete and checked. It is
+  // cleared before any of them misses a write. So while it matches, they need no audit.
+  std::atomic<uint64_t> proved_under;
 };
 
 // The version of a page that no donor has any more.
@@ -136,7 +137,7 @@ struct PartitionRecord {
   std::atomic<Extent> next_to_patrol;
   // A grant has succeeded, and is being entered in steps. So every extent here that has a copy is committed.
   std::atomic<PageRange> committing;
-  // Part of each `checked_under`. It rises if those may not have been kept up, as by an earlier release.
+  // Part of each `proved_under`. It rises if those may not have been kept up, as by an earlier release.
   std::atomic<uint64_t> checks_voided;
   alignas(1024) MemberRecord member;
   // Of `extents`. Never cleared.

@@ -239,12 +239,12 @@ Result<StateDir> StateDir::open(const Places& places, StandingMark mark) {
   const bool is_unchanged = changed_at != Duration() && changed_at == state.host().changed_at.load();
   if (!is_unchanged) state.host().histories.begin_afresh();
   const bool was_examined =
-      is_unchanged && !state.may_have_been_changed() && (state.host().kept_up & channel::kChecks) != 0;
+      is_unchanged && !state.may_have_been_changed() && (state.host().kept_up & channel::kProofs) != 0;
   if (!was_examined) state.host().examined_at = Duration::min();
   if (const auto before = last_state_dir(places);
       before && SecondNames(*before).folder() != SecondNames(places.state_dir).folder())
     SecondNames(*before).discard(state.succession_.boot);
-  state.host().kept_up |= channel::kSecondNames | channel::kChecks;
+  state.host().kept_up |= channel::kSecondNames | channel::kProofs;
   state.host().changed_at = last_change_in(places.state_dir);
   if (was_examined) state.note_examination();
   const Custody custody = custody_of(places.state_dir);
