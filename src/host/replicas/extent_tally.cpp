@@ -50,19 +50,31 @@ bool ExtentTally::all_are_whole() const {
          totals_.committed == map_.open_extents().size();
 }
 
+// During a walk the counts are behind. So they are raised to what the view makes of the last known holders.
 ExtentTotals ExtentTally::totals() const {
   ExtentTotals totals = totals_;
   if (!map_.donors().has_walks()) return totals;
-  totals.unchecked = totals.committed;  // The other counts may be behind.
+  totals.unchecked = totals.committed;
   const auto is_in_doubt = [&](DonorIndex donor) {
     return donor != kMaxDonors && map_.donors().is_in_doubt(donor);
   };
+  const auto is_up = [&](DonorIndex donor) { return donor != kMaxDonors && map_.view()[donor].up(); };
+  uint64_t sourceless = 0;
+  std::map<DonorIndex, uint64_t> sole_copies;
   for (const auto& [before, count] : std::exchange(totals.by_holders, {})) {
     DonorSet holders = before;
     std::ranges::replace_if(holders, is_in_doubt, DonorIndex{kMaxDonors});
     std::ranges::sort(holders);
     totals.by_holders[holders] += count;
+    if (std::ranges::none_of(holders, is_up)) sourceless += count;
+    for (const DonorIndex donor : before) {
+      const auto stands_in = [&](DonorIndex other) { return other != donor && is_up(other); };
+      if (donor != kMaxDonors && std::ranges::none_of(holders, stands_in)) sole_copies[donor] += count;
+    }
   }
+  totals.sourceless = std::max(totals.sourceless, sourceless);
+  for (const auto& [donor, count] : sole_copies)
+    totals.sole_copies[donor] = std::max(totals.sole_copies[donor], count);
   return totals;
 }
 
