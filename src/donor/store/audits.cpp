@@ -25,11 +25,13 @@ class Versions {
     if (body != nullptr && !believes_labels_) body->check_labels();
   }
 
-  // A label is believed only within that range.
+  // A label is believed only within that range. A later version would excuse the page from every comparison,
+  // so only its checksum can vouch for that.
   [[nodiscard]] wire::Version at(uint32_t offset, wire::Version least, wire::Version most) const {
     if (body_ == nullptr) return 0;
     const wire::Version labelled = body_->labelled_version(offset);
-    return believes_labels_ && least <= labelled && labelled <= most ? labelled : body_->version(offset);
+    if (wire::SealedPage page; labelled > most) return body_->read(offset, page);
+    return believes_labels_ && least <= labelled ? labelled : body_->version(offset);
   }
 
  private:

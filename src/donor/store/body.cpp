@@ -42,7 +42,7 @@ uint64_t Body::salt_at(uint32_t offset) const {
 
 Body::Mark Body::mark_of(const layout::PageLabel& label) {
   if (label.version == 0) return kAbsent;
-  return std::max<Mark>(scramble(label.version + label.placed_checksum), kAbsent + 1);
+  return std::max<Mark>(scramble(scramble(label.version) + label.placed_checksum), kAbsent + 1);
 }
 
 std::mutex& Body::lock_of(uint32_t offset) const {
