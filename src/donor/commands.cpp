@@ -55,6 +55,7 @@ Json status(const Donor& donor, Instant now) {
           {"identity", fmt::format("{:016x}", store.identity())},
           {"failure_domain", donor.config().failure_domain.view()},
           {"state", store.draining() ? "draining" : "up"},
+          {"drains_by_itself", store.drains_by_itself()},
           {"keeps_room_for_domain", donor.config().keeps_room_for_domain},
           {"capacity_bytes", store.capacity_extents() * kExtentBytes},
           {"committed_bytes", store.committed_extents() * kExtentBytes},

@@ -60,7 +60,7 @@ Result<int> watch_drain(Fleet& fleet, const Node& donor) {
     const Node& current = watched.front();
     if (!current.status)
       return fail("{} stopped answering before it was empty: {}", donor.name, current.status.error());
-    if (current.status->at("state") != "draining") return fail("the drain of {} was cancelled", donor.name);
+    if (!is_told_to_drain(current)) return fail("the drain of {} was cancelled", donor.name);
     const uint64_t left = count_of(current, "committed_bytes");
     if (left == 0) break;
     const Instant now = clock_now();
@@ -117,7 +117,8 @@ void await_hosts(Fleet& fleet, const std::vector<Node>& hosts, const Node& donor
 // Another drain may have begun since the survey, or memory been granted. So it looks again after it has
 // begun.
 Result<> begin_drain(Fleet& fleet, const Survey& survey, const Node& donor) {
-  if (donor.status->at("state") == "draining") return {};
+  // It is told again, since a donor of an earlier release does not say why it drains.
+  if (is_told_to_drain(donor)) return fleet.ask(donor, {{"command", "drain"}}).map([](const Json&) {});
   FARFENCE_TRY(check_drain(survey, donor));
   FARFENCE_TRY(fleet.ask(donor, {{"command", "drain"}}));
   await_donors(fleet, survey.donors, donor);

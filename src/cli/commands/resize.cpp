@@ -76,8 +76,7 @@ Result<int> resize(const Invocation& call) {
   FARFENCE_TRY(found);
   const Node& donor = **found;
   if (!donor.status) return fail("{} does not answer: {}", donor.name, donor.status.error());
-  const bool takes_room =
-      bytes < count_of(donor, "capacity_bytes") && donor.status->at("state") != "draining";
+  const bool takes_room = bytes < count_of(donor, "capacity_bytes") && !is_told_to_drain(donor);
   FARFENCE_TRY(takes_room ? begin_shrinking(*fleet, survey, donor, bytes) : set_size(*fleet, donor, bytes));
   return call.settings.flag("no-wait") ? 0 : watch(*fleet, donor, bytes);
 }

@@ -40,6 +40,11 @@ struct Survey {
   std::string trust;                      // The summary of the command's own. Empty if it takes any donor.
 };
 
+// A donor that drains by itself takes copies again as soon as its store is back at its path.
+inline bool is_told_to_drain(const Node& donor) {
+  return donor.status->at("state") == "draining" && !donor.status->value("drains_by_itself", false);
+}
+
 // Of a count in a status. Zero if the node is silent.
 inline uint64_t count_of(const Node& node, const char* key) {
   return node.status ? node.status->value(key, uint64_t{0}) : 0;

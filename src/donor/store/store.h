@@ -60,6 +60,7 @@ class Store {
   [[nodiscard]] size_t bytes_in_small_pages() const { return medium_.bytes_in_small_pages(); }
   [[nodiscard]] uint32_t committed_extents() const;
   [[nodiscard]] bool draining() const { return draining_ || stranded_; }
+  [[nodiscard]] bool drains_by_itself() const { return stranded_ && !draining_; }
   void set_draining(bool draining);
   // It drains while no later start could find it. Unlike an operator's drain, that is not recorded.
   void set_stranded(bool stranded) { stranded_ = stranded; }
