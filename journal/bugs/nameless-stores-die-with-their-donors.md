@@ -19,14 +19,12 @@ So does a start that finds it there. At first it did not, and another model foun
 It hid the current store, or overwrote it if that had begun as a copy of the keeper's. With the other donor gone, the program's read never returned. A `store` that is spelt in another way does the same. And a store that an operator had replaced on purpose came back at every start, though it was drained.
 
 Now a store without copies gives way. If both have some, the keeper's wins only if the path's is no later, by mtime. Every release sets that at its start, and a donor sets its keeper's four times a second. So a backup that is restored with its date loses, as it should.
-Otherwise the donor refuses, and `--check-config` says so first. It cannot choose, because a plain `cp` of an old backup looks just like a store that has served, and the format has no count of starts that 0.6.1 would raise. A date that is set far back in between defeats this test.
+Otherwise the donor refuses, and `--check-config` says so first. It cannot choose, because a plain `cp` of an old backup looks just like a store that has served, and the format has no count of starts that 0.6.1 would raise. A date that was set back defeated this test, so [stores now record their own order](older-store-is-preferred.md).
 
 **What is left.** A file without a name lives only while some process has it open. So the store is still lost if:
 
 - Its keeper is killed too, as when a container ends, and systemd does not hold it.
 - Without systemd, the donor is killed within a quarter of a second of the deletion, before it has looked.
-
-A kill also loses one piece of 2 MiB if the tmpfs had no room for it during the move.
 
 **Considered, and not built.**
 

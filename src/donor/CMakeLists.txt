@@ -6,7 +6,8 @@ add_library(farfence_donor STATIC
   store_watch.cpp syncer.cpp taker.cpp auditor.cpp store/audits.cpp
   backlog.cpp demand.cpp readers.cpp stand_in.cpp keeper.cpp streams.cpp trustee.cpp
   store/body.cpp store/catalog.cpp store/file_names.cpp store/free_memory.cpp store/layout.cpp store/loss_log.cpp
-  store/migration.cpp store/rescues.cpp store/sizing.cpp store/store.cpp store/store_file.cpp store/tables.cpp
+  store/migration.cpp store/rescues.cpp store/sizing.cpp store/store.cpp store/store_choice.cpp store/store_file.cpp
+  store/tables.cpp
   store/steps.cpp store/tmpfs_medium.cpp)
 target_link_libraries(farfence_donor
   PUBLIC farfence_members absl::btree

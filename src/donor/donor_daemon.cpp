@@ -12,6 +12,7 @@
 #include "base/units.h"
 #include "donor/server.h"
 #include "donor/store/file_names.h"
+#include "donor/store/store_choice.h"
 #include "donor/store/store_file.h"
 #include "donor/store_watch.h"
 #include "donor/trustee.h"
@@ -32,11 +33,7 @@ Result<int> store_to_go_on_from(const DonorOptions& options, Keeper& keeper) {
   Trustee& trustee = Trustee::instance();
   if (is_at(Fd(dup(keeper.held())), options.store_path)) keeper.let_go();
   if (is_at(Fd(dup(trustee.held("store"))), options.store_path)) trustee.release("store");
-  const int entrusted = trustee.held("store");
-  if (keeper.held() < 0) return entrusted;
-  return TmpfsMedium::outweighs_path(keeper.held(), options.store_path).map([&](bool outweighs) {
-    return outweighs ? keeper.held() : is_same_file(entrusted, keeper.held()) ? -1 : entrusted;
-  });
+  return choose_store(options.store_path, keeper.held(), trustee.held("store"));
 }
 
 std::string with_advice(const std::string& cause, const Keeper& keeper) {

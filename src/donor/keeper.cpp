@@ -78,7 +78,6 @@ Keeper::Keeper(const std::filesystem::path& store, Address donor)
 }
 
 Result<> Keeper::hold(Fd store) {
-  futimens(store.get(), nullptr);
   if (process_ && !process_.readable() && is_same_file(store_.get(), store.get())) return {};
   let_go();
   const auto pid = start_keeper(name_, store);

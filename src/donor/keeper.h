@@ -24,7 +24,7 @@ class Keeper {
   // Negative if there is none.
   [[nodiscard]] int held() const { return store_.get(); }
   [[nodiscard]] int pid() const { return pid_; }
-  // Unless it does already. Either way, the store's mtime then says that a donor has used it until now.
+  // Unless it does already.
   Result<> hold(Fd store);
   void let_go();
 

@@ -23,6 +23,11 @@ def second_name(path):
     return path.with_name(f".{path.name}.link")
 
 
+def identity(path):
+    with open(path, "rb") as file:
+        return int.from_bytes(os.pread(file.fileno(), 8, 16), "little")
+
+
 def whole_records(file):
     for group in range(COPY_RECORDS, os.fstat(file.fileno()).st_size, GROUP_BYTES):
         table = os.pread(file.fileno(), RECORDS_BYTES, group).ljust(RECORDS_BYTES, b"\0")

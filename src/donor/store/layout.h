@@ -40,7 +40,9 @@ struct Claim {
   uint64_t fleet = 0;    // Derives from the cluster key.
   uint64_t address = 0;  // A hash of where it listens.
   Name name;
-  std::array<uint64_t, 5> spare{};
+  uint64_t kernel_boot = 0;  // A hash of the machine's boot id.
+  uint64_t opened_at = 0;    // The machine's uptime, in nanoseconds. An earlier release sets both to zero.
+  std::array<uint64_t, 3> spare{};
   uint64_t check = 0;
 };
 

@@ -8,6 +8,8 @@
 #include <set>
 
 #include "base/directories.h"
+#include "base/proc_files.h"
+#include "base/uptime.h"
 #include "crypto/key_agreement.h"
 #include "donor/store/file_names.h"
 #include "donor/store/migration.h"
@@ -36,7 +38,14 @@ uint64_t hash_of(Address address) {
   return XXH3_64bits(text.data(), text.size());
 }
 
+uint64_t hash_of_boot() {
+  const std::string boot = word_in("/proc/sys/kernel/random/boot_id");
+  return XXH3_64bits(boot.data(), boot.size());
+}
+
 }  // namespace
+
+Fd reopen(int file) { return Fd(open(fmt::format("/proc/self/fd/{}", file).c_str(), O_RDWR | O_CLOEXEC)); }
 
 struct stat stat_of(const Fd& file) {
   struct stat status{};
@@ -132,7 +141,15 @@ std::filesystem::path second_name_of(const std::filesystem::path& path) {
 layout::Claim claim_of(const Key& cluster_key, Address address, std::string_view name) {
   return {.fleet = std::bit_cast<std::array<uint64_t, 4>>(derive_key(cluster_key, "store's fleet", {}))[0],
           .address = hash_of(address),
-          .name = Name::from(name)};
+          .name = Name::from(name),
+          .kernel_boot = hash_of_boot(),
+          .opened_at = static_cast<uint64_t>(machine_uptime().count())};
+}
+
+std::optional<uint64_t> last_opened_at(const Fd& file) {
+  const auto claim = claim_on(file);
+  if (!claim || claim->opened_at == 0) return std::nullopt;
+  return claim->kernel_boot == hash_of_boot() ? claim->opened_at : 0;
 }
 
 Result<> check_claim(const Fd& file, const layout::Claim& own) {

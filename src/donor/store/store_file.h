@@ -13,7 +13,13 @@
 
 namespace farfence::donor {
 
+// Marks a file that has yet to get some pieces. A donor of any release clears it before it serves from one.
+inline constexpr mode_t kUnfinished = S_ISVTX;
+
+// A descriptor of its own, with no lock. None if `file` is negative.
+Fd reopen(int file);
 struct stat stat_of(const Fd& file);
+inline bool is_unfinished(const Fd& file) { return (stat_of(file).st_mode & kUnfinished) != 0; }
 // On its file system. UINT64_MAX if that has no limit.
 uint64_t free_bytes_beside(const Fd& file);
 void punch(const Fd& file, size_t start, size_t size);
@@ -43,7 +49,10 @@ Result<Fd> open_locked(const std::filesystem::path& path, Strangers strangers = 
 // A store has this name too while it is in use, so that deleting the first leaves a file to link again.
 std::filesystem::path second_name_of(const std::filesystem::path& path);
 
+// For a store that is opened now.
 layout::Claim claim_of(const Key& cluster_key, Address address, std::string_view name);
+// By the machine's uptime, or zero if that was before this boot. Nothing if the store does not say.
+std::optional<uint64_t> last_opened_at(const Fd& file);
 // A store moves within its fleet, and stays with a donor whose fleet gets a new key. Otherwise it is
 // another's.
 Result<> check_claim(const Fd& file, const layout::Claim& own);

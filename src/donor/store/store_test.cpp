@@ -12,6 +12,7 @@
 #include "base/time.h"
 #include "donor/joining.h"
 #include "donor/store/memory_medium.h"
+#include "donor/store/store_file.h"
 #include "donor/store/tmpfs_medium.h"
 #include "donor/test_pages.h"
 
@@ -619,6 +620,26 @@ TEST_F(StoreTest, APageThatWasPutBackIsDamageWhetherOlderOrNewer) {
   EXPECT_EQ(std::tuple(rig.read(2, 2), rig.store->damaged_pages()), std::tuple(0, 2));
 }
 
+// A mark has 16 bits, so some changes to a label must leave it as it is.
+TEST_F(StoreTest, NoChangeToALabelPassesForALaterVersion) {
+  rig.grant(1);
+  const std::array<Version, kExtentPages> wanted{1};
+  rig.write(1, 0, 1);
+  layout::PageLabel& label = view.body(view.copy(0).tenancy().body).labels[0];
+  const layout::PageLabel right = label;
+  const auto mark = [](uint64_t version, uint64_t checksum) {
+    return static_cast<uint16_t>(scramble(scramble(version) + checksum));
+  };
+  Version unmarked = 2;
+  while (mark(unmarked, right.placed_checksum) != mark(1, right.placed_checksum)) ++unmarked;
+  for (const auto& [version, checksum] :
+       {std::pair(Version{2}, right.placed_checksum - 1), {unmarked, right.placed_checksum}}) {
+    rig.write(1, 0, 1);
+    label = {version, right.seal, checksum};
+    EXPECT_EQ(rig.store->lacking({kHost, 1}, wanted), PageSet(1)) << version;
+  }
+}
+
 TEST_F(StoreTest, APageInAnotherBodyIsDamageAfterARestartToo) {
   for (CopyId copy = 1; copy <= 2; ++copy) {
     rig.grant(copy);
@@ -806,6 +827,28 @@ TEST_F(TmpfsTest, WhatWasGrantedCanBeWrittenOnAFullFileSystemEvenAfterARestart) 
     for (uint16_t offset = 0; offset < kExtentPages; ++offset)
       ASSERT_EQ(rig.write(copy, offset, 2), Status::ok);
   }
+  umount2(directory.c_str(), MNT_DETACH);
+}
+
+TEST_F(TmpfsTest, AFullStoreMovesBackToItsPathOnAFullFileSystem) {
+  if (!mount_small()) GTEST_SKIP() << "needs permission to mount a small tmpfs of its own";
+  auto medium = open();
+  std::optional<Rig> rig(*medium);
+  CopyId copies = 0;
+  while (rig->grant(copies + 1) == Status::ok)
+    ASSERT_EQ(rig->write(++copies, kExtentPages - 1, 5), Status::ok);
+  ASSERT_NE(copies, 0);
+  const uint64_t identity = rig->store->identity();
+  rig.reset();
+  std::ofstream(directory / "stranger") << std::string(16 << 20, 'x');
+  for (const auto& name : {directory / "store", second_name_of(directory / "store")})
+    std::filesystem::remove(name);
+  ASSERT_TRUE(medium->leave_at_path(identity));
+  medium.reset();
+  std::filesystem::remove(directory / "stranger");
+  medium = open();
+  rig.emplace(*medium);
+  for (CopyId copy = 1; copy <= copies; ++copy) EXPECT_EQ(rig->read(copy, kExtentPages - 1), 5);
   umount2(directory.c_str(), MNT_DETACH);
 }
 

@@ -47,20 +47,32 @@ bool read_pieces(const Fd& file, size_t length, const std::function<bool(Bytes, 
   return true;
 }
 
-// Marks a file that has yet to get some pieces. A donor of any release clears it before it serves from one.
-constexpr mode_t kUnfinished = S_ISVTX;
+// Few of the owners' records are used. A hole reads the same, and gives a move its first room.
+void free_unused_owners(const Fd& file) {
+  const auto front = read_front(file);
+  const Bytes owners = layout::bytes_of(front->owners);
+  for (size_t at = 0; at < owners.size(); at += kPageBytes) {
+    if (std::ranges::count(owners.subspan(at, kPageBytes), std::byte{}) == kPageBytes)
+      punch(file, offsetof(layout::Front, owners) + at, kPageBytes);
+  }
+}
 
-// Each piece is in one file or both, so a move that is cut short can be made again. Only where there is no
-// room for one more must a piece leave first.
+// Each page is in one file or both, so a move that is cut short can be made again.
 Result<> move_pieces(const Fd& file, const Fd& heir) {
+  free_unused_owners(file);
   bool waited = false;
   const bool moved = read_pieces(file, stat_of(heir).st_size, [&](Bytes piece, off_t start) {
-    const bool is_in_both = write_whole(heir, piece, start);
-    punch(file, start, piece.size());
-    while (!is_in_both && !write_whole(heir, piece, start)) {
-      if (!std::exchange(waited, true))
-        spdlog::warn("the donor goes on once its tmpfs has room for the rest of its store");
-      std::this_thread::sleep_for(kWaitForRoom);
+    for (size_t done = 0; done < piece.size();) {
+      const Bytes rest = piece.subspan(done);
+      const ssize_t written = pwrite(heir.get(), rest.data(), rest.size(), start + static_cast<off_t>(done));
+      if (written > 0) {
+        done += written;
+      } else {
+        if (!std::exchange(waited, true))
+          spdlog::warn("the donor goes on once its tmpfs has room for the rest of its store");
+        std::this_thread::sleep_for(kWaitForRoom);
+      }
+      if (done != 0) punch(file, start, done);
     }
     return true;
   });
@@ -76,15 +88,6 @@ Strangers strangers_at(const std::filesystem::path& path, const layout::Claim& c
                                                                   : Strangers::refused;
 }
 
-Fd reopen(int file) { return Fd(open(fmt::format("/proc/self/fd/{}", file).c_str(), O_RDWR | O_CLOEXEC)); }
-
-bool has_copies(const Fd& file) { return length_in_use(file) > layout::bytes_for(0); }
-
-auto modified_at(const Fd& file) {
-  const timespec time = stat_of(file).st_mtim;
-  return std::pair(time.tv_sec, time.tv_nsec);
-}
-
 // A file that has been moved to another has no header.
 Fd left_store(const TmpfsMedium::Options& options) {
   Fd file = reopen(options.left_file);
@@ -93,7 +96,7 @@ Fd left_store(const TmpfsMedium::Options& options) {
 
 Result<> finish_move(const std::filesystem::path& path, const Fd& left) {
   const Fd heir = left ? find_store(path, Strangers::refused).value_or(Fd()) : Fd();
-  if (!heir || (stat_of(heir).st_mode & kUnfinished) == 0 || is_at(left, path)) return {};
+  if (!heir || !is_unfinished(heir) || is_at(left, path)) return {};
   if (flock(heir.get(), LOCK_EX | LOCK_NB) != 0) return fail("another donor is using it");
   spdlog::warn("the last donor was killed while it moved its store to {}; moving the rest", path.string());
   return move_pieces(left, heir);
@@ -163,19 +166,6 @@ Result<> keep_from_swap(std::span<std::byte> bytes) {
 }
 
 }  // namespace
-
-// A donor of any release sets its store's mtime when it starts, and Keeper::hold keeps that of its own fresh.
-Result<bool> TmpfsMedium::outweighs_path(int kept, const std::filesystem::path& path) {
-  const Fd file = reopen(kept);
-  const Fd other = find_store(path, Strangers::refused).value_or(Fd());
-  if (!file || !other || (stat_of(other).st_mode & kUnfinished) != 0) return true;
-  if (!has_copies(file)) return false;
-  if (!has_copies(other) || modified_at(other) <= modified_at(file)) return true;
-  return fail(
-      "two stores have pages. Remove the one at the path if no donor has served from it, and otherwise give "
-      "up "
-      "the earlier one");
-}
 
 Result<> TmpfsMedium::check(const std::filesystem::path& path, const Options& options) {
   Result<Fd> file = left_store(options);
@@ -438,7 +428,6 @@ Result<> TmpfsMedium::change_to(Fd successor, uint64_t identity) {
   if (ftruncate(successor.get(), std::ssize(bytes())) != 0 ||
       !read_pieces(file_, length_in_use(file_),
                    [&](Bytes piece, off_t start) { return write_whole(successor, piece, start); }) ||
-      futimens(file_.get(), nullptr) != 0 ||  // After a kill, the copy must not seem to be the later.
       !check_path_is_free(identity) || !put_at(successor, path_)) {
     return {};
   }

@@ -61,9 +61,6 @@ class TmpfsMedium : public Medium {
   void look_for_holes() override;
   void note_holes() { ++holes_found_; }  // Safe in a signal handler.
 
-  // Whether to go on from a file that a keeper holds, and not from the one at `path`. Some donors overlook a
-  // keeper, as those of 0.6.1 do. It fails if one may have served from the path since, and both have pages.
-  static Result<bool> outweighs_path(int kept, const std::filesystem::path& path);
   // Another descriptor, which keeps no later donor out.
   [[nodiscard]] Fd open_unlocked() const;
   // Gives the file back whichever of its two names it has lost. It fails if the next start would not find it.

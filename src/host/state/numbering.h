@@ -5,16 +5,10 @@
 
 #include <algorithm>
 
+#include "base/uptime.h"
 #include "host/state/records.h"
 
 namespace farfence::host {
-
-// Suspensions count.
-inline Duration machine_uptime() {
-  timespec time{};
-  clock_gettime(CLOCK_BOOTTIME, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 inline uint64_t uptime_in(Duration unit) {
   return std::min<Duration>(machine_uptime(), std::chrono::years(17)) / unit;

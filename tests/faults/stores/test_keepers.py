@@ -70,37 +70,56 @@ def test_a_keeper_that_ends_is_replaced(stranded):
     check_program(stranded)
 
 
+def tamper_with_writes(rig, donor, how):
+    pid = rig.pid(donor)
+    rig.spawn(["strace", "--output=/dev/null", "--trace=pwrite64", f"--inject=pwrite64:{how}", f"--attach={pid}"])
+    wait_until(lambda: "TracerPid:\t0" not in Path(f"/proc/{pid}/status").read_text())
+
+
+def test_donors_are_killed_while_their_moves_wait_for_room(stranded):
+    for donor in stranded.donors:
+        tamper_with_writes(stranded, donor, "error=ENOSPC:when=9+")
+        stranded.daemon(donor).terminate()
+        wait_until(lambda: "goes on once" in stranded.logs()[donor])
+        stranded.kill(donor)
+    check_program(stranded)
+
+
 @pytest.mark.parametrize("write", [1, 2, 9])
 def test_donors_are_killed_while_they_move_their_stores(stranded, write):
     for donor, path in stranded.paths.items():
-        pid = stranded.pid(donor)
-        stranded.spawn(["strace", "--output=/dev/null", "--trace=pwrite64",
-                        f"--inject=pwrite64:signal=KILL:when={write}", f"--attach={pid}"])
-        wait_until(lambda: "TracerPid:\t0" not in Path(f"/proc/{pid}/status").read_text())
+        tamper_with_writes(stranded, donor, f"signal=KILL:when={write}")
         daemon = stranded.daemon(donor)
         stranded.kill(donor, signal_number=signal.SIGTERM)
         assert daemon.returncode == -signal.SIGKILL and path.exists()
     check_program(stranded)
 
 
-@pytest.mark.parametrize("at_the_path", ["nothing", "a copy"])
-def test_a_keepers_store_does_not_take_the_place_of_one_that_has_served_since(stranded, at_the_path):
+def serve_past_a_keeper(rig, at_the_path):
     """A donor overlooks a keeper if it is of 0.6.1, or as here if its path is written in another way."""
-    path = stranded.paths["donor0"]
-    [keeper] = keepers_of(stranded.pid("donor0"))
-    stranded.kill("donor0")
+    path = rig.paths["donor0"]
+    [keeper] = keepers_of(rig.pid("donor0"))
+    rig.kill("donor0")
     execute(["mount", "-o", "remount,size=280M", path.parent])
     if at_the_path == "a copy":
         execute(["cp", f"/proc/{keeper}/fd/0", path])
-    stranded.configure("donor0", store=f"{path.parent}/./{path.name}")
-    stranded.revive("donor0")
-    stranded.resume("host0")
-    assert ask(stranded.program, "2 1") == RIGHT
-    stranded.await_two_copies()
-    stranded.kill("donor0")
-    kill_with_its_keeper(stranded, "donor1")
+    rig.configure("donor0", store=f"{path.parent}/./{path.name}")
+    rig.revive("donor0")
+    rig.resume("host0")
+    assert ask(rig.program, "2 1") == RIGHT
+    rig.await_two_copies()
+    rig.kill("donor0")
+    kill_with_its_keeper(rig, "donor1")
+    rig.configure("donor0", store=path)
+    return path, keeper
 
-    stranded.configure("donor0", store=path)
+
+@pytest.mark.parametrize("date", ["right", "set back"])
+@pytest.mark.parametrize("at_the_path", ["nothing", "a copy"])
+def test_a_keepers_store_does_not_take_the_place_of_one_that_has_served_since(stranded, at_the_path, date):
+    path, keeper = serve_past_a_keeper(stranded, at_the_path)
+    if date == "set back":
+        os.utime(path, (0, 0))
     check = execute([*stranded.command_of("donor0"), "--check-config"], check=False)
     assert check.returncode == 2 and f"process {keeper} holds it" in check.stderr
     assert execute(stranded.command_of("donor0"), check=False).returncode == 1
@@ -111,18 +130,31 @@ def test_a_keepers_store_does_not_take_the_place_of_one_that_has_served_since(st
     assert ask(stranded.program, "check") == RIGHT
 
 
-def test_a_backup_at_the_path_does_not_take_the_place_of_a_keepers_store(stranded):
+def test_a_keepers_store_does_not_take_the_place_of_a_later_one_that_systemd_holds(stranded):
+    with ServiceManager(stranded.dir / "notify") as manager:
+        stranded.wrap("donor0", manager.prefix)
+        path, _ = serve_past_a_keeper(stranded, "nothing")
+        present = store.identity(path)
+        path.unlink()
+        store.second_name(path).unlink()
+        stranded.revive("donor0")
+        assert int(stranded.report_of("donor0")["identity"], 16) == present
+        stranded.revive("donor1")
+        assert ask(stranded.program, "check") == RIGHT
+
+
+@pytest.mark.parametrize("dates", [["--archive"], []], ids=["with its date", "dated now"])
+def test_a_backup_at_the_path_does_not_take_the_place_of_a_keepers_store(stranded, dates):
     path = stranded.paths["donor0"]
     [keeper] = keepers_of(stranded.pid("donor0"))
     execute(["cp", f"/proc/{keeper}/fd/0", stranded.memory / "backup"])
     stranded.resume("host0")
     assert ask(stranded.program, "2 1") == RIGHT
     stranded.pause("host0")
-    wait_until(lambda: os.stat(f"/proc/{keeper}/fd/0").st_mtime > (stranded.memory / "backup").stat().st_mtime)
     stranded.kill("donor0")
     kill_with_its_keeper(stranded, "donor1")
     execute(["mount", "-o", "remount,size=280M", path.parent])
-    execute(["cp", "--archive", stranded.memory / "backup", path])
+    execute(["cp", *dates, stranded.memory / "backup", path])
     check_program(stranded)
 
 
@@ -142,6 +174,19 @@ def test_a_store_that_was_replaced_and_then_drained_gives_way(make_rig):
     assert rig.report_of("donor0")["identity"] == identity
     wait_until(lambda: not process_state(keeper), what="the keeper to end")
     assert ask(program, "check") == RIGHT
+
+
+def test_a_drain_outlasts_the_one_that_a_donor_began_by_itself(mount_tmpfs, make_rig):
+    rig, tmpfs = make_rig(donors=4, donor_mib=128), mount_tmpfs(140)
+    rig.configure("donor0", store=tmpfs / "store")
+    rig.restart("donor0")
+    rig.await_health()
+    delete_both_names(rig, "donor0", tmpfs / "store")
+    rig.wait_for(lambda status: rig.entry(status, "donor0")["state"] == "draining")
+    assert "may be stopped" in rig.cli("drain", "donor0").stdout
+    rig.kill("donor0", signal_number=signal.SIGTERM)
+    rig.revive("donor0")
+    assert rig.report_of("donor0")["state"] == "draining"
 
 
 def test_another_user_cannot_pose_as_a_keeper(stranded):
