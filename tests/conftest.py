@@ -5,6 +5,7 @@ import os
 
 import pytest
 
+import earlier_releases
 from local_cluster import Cluster
 
 pytest_plugins = ["guest_machine", "known_bugs", "scheduling"]
@@ -41,3 +42,11 @@ def make_cluster(request):
 def cluster(make_cluster):
     """One host with 64 MiB of cache, and three donors of 1 GiB."""
     return make_cluster(cache="64M", donor_size="1G")
+
+
+@pytest.fixture(params=earlier_releases.COMMITS)
+def earlier(request):
+    """The build of each earlier release, or of those that the test names as indirect parameters."""
+    if not earlier_releases.is_in_history(request.param):
+        pytest.skip(f"this checkout lacks the history of {request.param}")
+    return earlier_releases.build(request.param)

@@ -1,12 +1,8 @@
-"""A name means the same however it was typed.
-
-With EARLIER_BUILD=DIR, a fleet of that build is also upgraded. Up to 0.6.1, nodes compared the bytes.
-"""
+"""A name means the same however it was typed. Up to 0.6.1, nodes compared the bytes."""
 
 import json
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
 
@@ -14,7 +10,7 @@ from local_cluster import BUILD, wait_until
 from record import PATIENCE
 from runs import ask, next_line, restart_host, shell, terms_of
 from stores.test_misplaced_pages import RIGHT, writer
-from upgrades.test_rolling_upgrade import EARLIER_BUILD, Machines
+from upgrades.test_rolling_upgrade import Machines
 
 RACK = ["donor0", "donor1", "donor2"]
 SPELLINGS = ["rack-7", "rack-7 ", "\u00a0Rack\u20117\r"]
@@ -79,10 +75,10 @@ def test_donors_rescue_into_another_rack(make_rig):
     assert ask(program, "check") == RIGHT
 
 
-@pytest.mark.skipif(not EARLIER_BUILD, reason="needs EARLIER_BUILD")
+@pytest.mark.parametrize("earlier", ["0.6.1"], indirect=True)
 @pytest.mark.parametrize("host_first", [True, False])
-def test_an_upgraded_fleet_moves_its_copies_apart(own_network, make_cluster, host_first):
-    rig = make_cluster(Machines, first=Path(EARLIER_BUILD), donors=4, donor_mib=128, domains=[*SPELLINGS, "rack-8"])
+def test_an_upgraded_fleet_moves_its_copies_apart(own_network, make_cluster, earlier, host_first):
+    rig = make_cluster(Machines, first=earlier, donors=4, donor_mib=128, domains=[*SPELLINGS, "rack-8"])
     program = writer(rig, 0, "1 1")
     for node in rig.hosts + RACK if host_first else RACK + rig.hosts:
         rig.change(node, BUILD)

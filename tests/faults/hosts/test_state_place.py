@@ -1,7 +1,4 @@
-"""No mount of the socket's folder reaches the state, which has every program's key and every run's token.
-
-With EARLIER_BUILD=DIR, a host of that build is also upgraded, and taken back.
-"""
+"""No mount of the socket's folder reaches the state, which has every program's key and every run's token."""
 
 import os
 import shutil
@@ -14,7 +11,7 @@ from local_cluster import BUILD, execute
 from repair.test_room_for_repair import mount_tmpfs
 from runs import ask, next_line, restart_host, shell, start_host
 from stores.test_misplaced_pages import RIGHT, writer
-from upgrades.test_rolling_upgrade import EARLIER_BUILD, Machines
+from upgrades.test_rolling_upgrade import Machines
 
 __all__ = ["mount_tmpfs"]
 
@@ -131,13 +128,13 @@ def test_a_local_cluster_keeps_its_state_apart_and_takes_it_down(make_cluster):
     assert not list(state.parent.glob(f"*{state.name}*"))
 
 
-@pytest.mark.skipif(not EARLIER_BUILD, reason="needs EARLIER_BUILD")
-def test_up_from_an_earlier_release_and_back(own_network, make_cluster):
-    rig = make_cluster(Machines, first=Path(EARLIER_BUILD), donors=2, donor_mib=128)
+@pytest.mark.parametrize("earlier", ["0.6.1"], indirect=True)
+def test_up_from_an_earlier_release_and_back(own_network, make_cluster, earlier):
+    rig = make_cluster(Machines, first=earlier, donors=2, donor_mib=128)
     rig.kill("host0")
     assert start_host(rig, state_dir=(rig.memory / "host0.state").rename(state_in_the_sockets_folder(rig))) is None
     rig.program, rig.container = writer(rig, 0, "1 1"), start_container(rig, rig.socket().parent)
     assert secrets_seen_by(rig.container)
-    for build in BUILD, Path(EARLIER_BUILD), BUILD:
+    for build in BUILD, earlier, BUILD:
         rig.change("host0", build, signal.SIGKILL)
         check_is_hidden_and_whole(rig)

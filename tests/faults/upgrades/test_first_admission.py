@@ -1,14 +1,11 @@
-"""A fleet that takes any donor begins to check them, by the changelog's steps, while its programs run.
+"""A fleet that takes any donor begins to check them, by the changelog's steps, while its programs run."""
 
-With EARLIER_BUILD=DIR, it starts as that build.
-"""
-
-from pathlib import Path
+import pytest
 
 from local_cluster import BUILD, MiB, execute, farfence, wait_until
 from network.test_admitted_donors import OwnDonorKeys
 from runs import shell
-from upgrades.test_rolling_upgrade import EARLIER_BUILD, Machines
+from upgrades.test_rolling_upgrade import Machines
 
 
 class Unchecked(OwnDonorKeys):
@@ -30,14 +27,22 @@ class Fleet(Machines, Unchecked):
 
 
 def test_node_by_node_with_no_stop(own_network, make_cluster):
-    old = Path(EARLIER_BUILD).resolve() if EARLIER_BUILD else BUILD
+    admit_node_by_node(make_cluster, BUILD)
+
+
+@pytest.mark.parametrize("earlier", ["0.6.1"], indirect=True)
+def test_node_by_node_from_a_release_that_admits_no_donors(own_network, make_cluster, earlier):
+    admit_node_by_node(make_cluster, earlier)
+
+
+def admit_node_by_node(make_cluster, old):
     rig = make_cluster(Fleet, first=old, takes_any_donor=True, donors=3)
     rig.clean_recorder("reader", roles="r", size=8 * MiB).do("work")
     rig.recorder("writer", size=8 * MiB).do("work")
     assert "can act as a donor" in rig.cli("status").stdout
     farfence("keygen", "--admission", rig.dir / "admission.key")
     for node in rig.others():
-        if EARLIER_BUILD:
+        if old != BUILD:
             assert f"{node} (it has yet to be upgraded)" in rig.cli("trust", "--add", check=False).stderr
         rig.change(node, BUILD)
     for donor in rig.donors:
@@ -57,7 +62,7 @@ def test_node_by_node_with_no_stop(own_network, make_cluster):
     rig.key_file("host0").write_text(old_file)
     wait_until(lambda: "would let any donor in" in rig.logs()["host0"])
     assert "trusting" in rig.report_of("host0")["trust"]
-    if EARLIER_BUILD:
+    if old != BUILD:
         asked = execute([old / "bin/farfence", "status", *rig._fleet_flags(), "--key-file", rig.key_file("host0")],
                         check=False)
         assert "upgrade this node" in asked.stdout

@@ -1,8 +1,7 @@
-"""A fleet of the build in EARLIER_BUILD=DIR is upgraded as the manual says, while its operator goes on working."""
+"""A fleet of an earlier release is upgraded as the manual says, while its operator goes on working."""
 
 import json
 import re
-from pathlib import Path
 
 import pytest
 
@@ -11,9 +10,7 @@ from hosts.test_large_processes import ROOMY, start_large
 from local_cluster import BUILD, MiB, execute, farfence, wait_until
 from runs import ask
 from upgrades.test_first_admission import Fleet
-from upgrades.test_rolling_upgrade import EARLIER_BUILD, release_of
-
-pytestmark = pytest.mark.skipif(not EARLIER_BUILD, reason="needs EARLIER_BUILD")
+from upgrades.test_rolling_upgrade import release_of
 
 
 class MixedFleet(Fleet):
@@ -37,14 +34,9 @@ class MixedFleet(Fleet):
 
 
 @pytest.fixture
-def old():
-    return Path(EARLIER_BUILD).resolve()
-
-
-@pytest.fixture
-def rig(own_network, make_cluster, monkeypatch, old):
+def rig(own_network, make_cluster, monkeypatch, earlier):
     monkeypatch.setenv("RECORDER_REST_MS", "5")
-    rig = make_cluster(MixedFleet, first=old, donors=5, hosts=2, donor_mib=1024)
+    rig = make_cluster(MixedFleet, first=earlier, donors=5, hosts=2, donor_mib=1024)
     for host in rig.hosts:
         rig.start_programs(host, monkeypatch)
     return rig
@@ -77,7 +69,7 @@ def check_views(rig, operator, down=()):
     for recorder in rig.running():
         assert re.search(rf'^farfence_partition_misses_total{{.*partition="{recorder.name}"}} [1-9]', metrics, re.M)
     for host in rig.hosts:
-        assert "Quota" in rig.ask(operator, "explain", f"plain-{host}-{release_of(Path(EARLIER_BUILD))}").stdout
+        assert "Quota" in rig.ask(operator, "explain", f"plain-{host}-{release_of(rig._first)}").stdout
 
 
 def check_refusals(rig, operator, donor):
@@ -114,7 +106,7 @@ def admit_donors(rig):
                                            ("host0 host1 donor0 donor1 donor2 donor3 donor4", "donor4"),
                                            ("donor0 donor1 host0 donor2 host1 donor3 donor4", "donor0")],
                          ids=["donors first", "hosts first", "mixed"])
-def test_no_program_stops(rig, monkeypatch, old, order, victim):
+def test_no_program_stops(rig, monkeypatch, earlier, order, victim):
     for name in order.split():
         execute([BUILD / "bin/farfence", *rig.command_of(name, check_config=True)[1:]])
         rig.change(name, BUILD)
@@ -123,14 +115,15 @@ def test_no_program_stops(rig, monkeypatch, old, order, victim):
         if name == "donor2":
             rig.kill(victim)
             rig.await_progress(50)
-            for operator in old, BUILD:
+            for operator in earlier, BUILD:
                 check_views(rig, operator, down=[victim])
             rig.store(victim).unlink()
             rig.start_node(victim)
         rig.await_progress(50)
-        for operator in old, BUILD:
+        for operator in earlier, BUILD:
             check_views(rig, operator)
-    admit_donors(rig)
+    if rig._takes_any_donor:
+        admit_donors(rig)
     rig.await_progress(50)
     check_views(rig, BUILD)
     for host in rig.hosts:
@@ -141,8 +134,8 @@ def test_no_program_stops(rig, monkeypatch, old, order, victim):
 
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize("is_upgraded", [False, True], ids=["earlier commands", "these commands"])
-def test_donors_are_taken_out_beside_both_releases(rig, old, is_upgraded):
-    operator = BUILD if is_upgraded else old
+def test_donors_are_taken_out_beside_both_releases(rig, earlier, is_upgraded):
+    operator = BUILD if is_upgraded else earlier
     for name in "donor0", "donor1", "host0":
         rig.change(name, BUILD)
     for donor in "donor0", "donor4":
@@ -156,11 +149,11 @@ def test_donors_are_taken_out_beside_both_releases(rig, old, is_upgraded):
 
 
 @pytest.mark.timeout(900)
-def test_a_large_process_goes_there_and_back(own_network, make_cluster, old):
-    """Only this release asks for room by the range, shows pages of zeros, and leaves holes in its tables."""
-    rig = make_cluster(MixedFleet, first=old, **ROOMY)
+def test_a_large_process_goes_there_and_back(own_network, make_cluster, earlier):
+    """Releases after 0.6.1 ask for room by the range, show pages of zeros, and leave holes in their tables."""
+    rig = make_cluster(MixedFleet, first=earlier, **ROOMY)
     programs = []
-    for name, build in ("host0", BUILD), ("donor0", BUILD), ("donor1", BUILD), ("host0", old), ("host0", BUILD):
+    for name, build in ("host0", BUILD), ("donor0", BUILD), ("donor1", BUILD), ("host0", earlier), ("host0", BUILD):
         programs.append(start_large(rig))
         assert ask(programs[-1], "map 2, check, write") == "ok"
         rig.change(name, build)
@@ -173,9 +166,10 @@ def test_a_large_process_goes_there_and_back(own_network, make_cluster, old):
 
 
 @pytest.mark.at_once
-def test_an_earlier_daemon_says_what_it_cannot_do(own_network, make_cluster, old):
+@pytest.mark.parametrize("earlier", ["0.6.1"], indirect=True)
+def test_an_earlier_daemon_says_what_it_cannot_do(own_network, make_cluster, earlier):
     """The package is installed, and the daemon is yet to be restarted."""
-    rig = make_cluster(MixedFleet, first=old, **ROOMY)
+    rig = make_cluster(MixedFleet, first=earlier, **ROOMY)
     rig.install("host0", BUILD)
     (rig.dir / "host0/lib/look-ahead").symlink_to(BUILD / "lib/look-ahead")
     refused = rig.run(["true"], slowdown="5%", check=False)

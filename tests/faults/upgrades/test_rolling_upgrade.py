@@ -1,7 +1,4 @@
-"""A fleet changes between this release and a made-up later one, while its programs run.
-
-With EARLIER_BUILD=DIR, test_node_by_node_and_back changes between that build and this one instead.
-"""
+"""A fleet changes between this release and an earlier one or a made-up later one, while its programs run."""
 
 import os
 import re
@@ -19,7 +16,8 @@ from local_cluster import BUILD, MiB, execute, wait_until
 from network.test_admitted_donors import cluster_key_alone
 from rig import Rig
 
-EARLIER_BUILD = os.environ.get("EARLIER_BUILD")
+IN_EITHER_ORDER = pytest.mark.parametrize("host_first, stop", [(False, signal.SIGTERM), (True, signal.SIGKILL)],
+                                          ids=["donors first, asked to stop", "host first, killed"])
 
 
 def release_of(build):
@@ -114,10 +112,17 @@ def check_additions(rig, later, programs):
         assert not [pid for pid, build in programs.items() if build != later and f"call of {pid}" in calls]
 
 
-@pytest.mark.parametrize("host_first, stop", [(False, signal.SIGTERM), (True, signal.SIGKILL)],
-                         ids=["donors first, asked to stop", "host first, killed"])
+@IN_EITHER_ORDER
 def test_node_by_node_and_back(make_machines, later, host_first, stop):
-    old, new = (Path(EARLIER_BUILD).resolve(), BUILD) if EARLIER_BUILD else (BUILD, later)
+    change_and_go_back(make_machines, BUILD, later, host_first, stop)
+
+
+@IN_EITHER_ORDER
+def test_from_an_earlier_release_and_back(make_machines, earlier, host_first, stop):
+    change_and_go_back(make_machines, earlier, BUILD, host_first, stop)
+
+
+def change_and_go_back(make_machines, old, new, host_first, stop):
     releases = {build: release_of(build) for build in (old, new)}
     rig = make_machines(old, donors=3, donor_mib=1024)
     programs = {}
@@ -136,7 +141,8 @@ def test_node_by_node_and_back(make_machines, later, host_first, stop):
         assert {name: rig.entry(status, name)["release"] for name in rig.builds} == {
             name: releases[build] for name, build in rig.builds.items()}
         assert {pid: releases[build] for pid, build in programs.items()}.items() <= rig.libraries().items()
-        check_additions(rig, later, programs)
+        if old == BUILD:
+            check_additions(rig, new, programs)
 
     start_programs()
     order = rig.hosts + rig.donors if host_first else rig.donors + rig.hosts
