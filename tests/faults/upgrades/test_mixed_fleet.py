@@ -14,6 +14,9 @@ from upgrades.test_rolling_upgrade import release_of
 
 
 class MixedFleet(Fleet):
+    def up(self, first, **options):
+        super().up(first, takes_any_donor=True, **options)
+
     def command_of(self, name, **changes):
         return super().command_of(name, operators_file=self.dir / "operators", **changes)
 
@@ -102,10 +105,11 @@ def admit_donors(rig):
 
 
 @pytest.mark.timeout(900)
-@pytest.mark.parametrize("order, victim", [("donor0 donor1 donor2 donor3 donor4 host0 host1", "donor0"),
-                                           ("host0 host1 donor0 donor1 donor2 donor3 donor4", "donor4"),
-                                           ("donor0 donor1 host0 donor2 host1 donor3 donor4", "donor0")],
-                         ids=["donors first", "hosts first", "mixed"])
+@pytest.mark.parametrize("earlier, order, victim",
+                         [("0.7.0", "donor0 donor1 donor2 donor3 donor4 host0 host1", "donor0"),
+                          ("0.7.0", "host0 host1 donor0 donor1 donor2 donor3 donor4", "donor4"),
+                          ("0.6.1", "donor0 donor1 host0 donor2 host1 donor3 donor4", "donor0")],
+                         ids=["donors first", "hosts first", "mixed"], indirect=["earlier"])
 def test_no_program_stops(rig, monkeypatch, earlier, order, victim):
     for name in order.split():
         execute([BUILD / "bin/farfence", *rig.command_of(name, check_config=True)[1:]])
@@ -122,8 +126,7 @@ def test_no_program_stops(rig, monkeypatch, earlier, order, victim):
         rig.await_progress(50)
         for operator in earlier, BUILD:
             check_views(rig, operator)
-    if rig._takes_any_donor:
-        admit_donors(rig)
+    admit_donors(rig)
     rig.await_progress(50)
     check_views(rig, BUILD)
     for host in rig.hosts:
