@@ -11,7 +11,6 @@
 namespace farfence::cli {
 namespace {
 
-// A silent donor's domain is not known. Hosts count it as lost unless they hear it, and then it is unknown.
 Result<std::set<Address>> donors_named(const Survey& survey, const std::string& names) {
   std::set<Address> named;
   for (const std::string& name : std::vector<std::string>(absl::StrSplit(names, ','))) {
@@ -28,11 +27,12 @@ Result<std::set<Address>> donors_named(const Survey& survey, const std::string& 
   return named;
 }
 
-// By address and by identity, since a host may know a donor at another address.
+// By address and by identity, since a host may know a donor at another address. A silent one may be in a
+// named domain, so it counts as lost even if a host has heard it since.
 Json question_about(const Survey& survey, const std::set<Address>& donors) {
   Json named = Json::array();
   for (const Node& donor : survey.donors) {
-    if (!donors.contains(donor.address)) continue;
+    if (donor.status && !donors.contains(donor.address)) continue;
     named.push_back(net::to_string(donor.address));
     if (donor.status) named.push_back(donor.status->at("identity"));
   }

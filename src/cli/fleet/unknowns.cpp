@@ -5,6 +5,22 @@
 #include "wire/messages.h"
 
 namespace farfence::cli {
+namespace {
+
+// Unless hosts say that they share one. A host can then have all its copies there, and be known to no other.
+bool silent_donors_may_span_domains(const Survey& survey) {
+  std::set<std::string> domains;
+  for (const Node& donor : survey.donors) {
+    if (donor.status) continue;
+    const auto knows_it = [&](const Node& host) { return view_from(host, donor).contains("domain"); };
+    const auto host = std::ranges::find_if(survey.hosts, knows_it);
+    domains.insert(host != survey.hosts.end() ? view_from(*host, donor).at("domain").dump()
+                                              : net::to_string(donor.address));
+  }
+  return domains.size() >= 2;
+}
+
+}  // namespace
 
 std::vector<std::string> hosts_that_hear(const Survey& survey, const Node& donor) {
   std::vector<std::string> names;
@@ -47,6 +63,15 @@ std::vector<std::string> unknown_nodes(const Survey& survey, const std::set<Addr
   }
   if (!donors.empty())
     unknown.push_back("these donors do not answer, though hosts hear them: " + some_of(donors));
+  const auto is_silent_subject = [&](const Node& donor) {
+    return !donor.status && subjects.contains(donor.address);
+  };
+  if (unknown.empty() && std::ranges::any_of(survey.donors, is_silent_subject) &&
+      silent_donors_may_span_domains(survey)) {
+    unknown.push_back(
+        "these donors do not answer, and may be serving a host beyond a split of the network: " +
+        some_of(silent_among(survey.donors)));
+  }
   return unknown;
 }
 

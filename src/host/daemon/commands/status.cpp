@@ -295,6 +295,7 @@ void add_donors(Json& status, const HostParts& host, PartitionReport& total, con
     // It may hold copies that this host does not know of.
     if (!donors[index].view.up()) sole_copies = std::max(sole_copies, total.sourceless_extents);
     Json& entry = status["donors"].emplace_back(describe(donors[index], sole_copies));
+    if (!donors[index].view.up()) entry["domain"] = donors[index].view.domain;  // It cannot say so itself.
     entry["drops_large_packets"] = host.caller.drops_large_datagrams(donors[index].view.address);
     entry["age_seconds"] =
         unasked.contains(static_cast<DonorIndex>(index)) ? to_seconds(clock_now() - donors[index].heard) : 0;

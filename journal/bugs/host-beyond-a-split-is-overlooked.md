@@ -1,0 +1,16 @@
+# `ok-to-stop` and `at-risk` overlooked a host that joined beyond a split
+
+**Found by** a model that tested the operator's tools, in 0.7.0.
+
+**How it showed.** A host first started on the far side of a split that left two failure domains on each side. On the near side, both commands gave up its two donors, in 7 of 7 runs. Switching those off lost all its pages.
+
+**Cause.** Two answering domains passed for proof that every host is known. But the silent donors spanned two domains too, and so could serve a host alone.
+
+**Fix.** While silent donors may span two domains, neither command says yes about one of them. Hosts now name the domain of a donor that is down, and one that none names counts as a domain of its own.
+A donor that answers lists every host that has copies on it, so questions about those are as before.
+
+**Considered.** `forget` could ask the same. But it tells the hidden host nothing, and would need `--force` after every second death, which teaches operators to pass that. Status still sums only the hosts that it knows, beside `DONOR_DOWN`.
+
+**Cost.** With dead donors in two domains, `ok-to-stop` says no about either until one is forgotten.
+
+**Tests.** The first two of `tests/faults/reports/test_splits.py`.
