@@ -44,14 +44,19 @@ void report(std::span<channel::OrderedPage> pages, Outcome outcome) {
   for (channel::OrderedPage& page : pages) page.outcome = outcome;
 }
 
-void drop_range(uintptr_t address, std::span<channel::OrderedPage> pages) {
-  if (sys(SYS_madvise, address, pages.size() * kPageBytes, MADV_DONTNEED) == 0)
-    return report(pages, Outcome::gone);
+void drop_singly(uintptr_t address, std::span<channel::OrderedPage> pages) {
   for (channel::OrderedPage& page : pages) {
     page.outcome =
         sys(SYS_madvise, address, kPageBytes, MADV_DONTNEED) == 0 ? Outcome::gone : Outcome::stayed;
     address += kPageBytes;
   }
+}
+
+// No page may become locked meanwhile: see list_drop.
+void drop_range(uintptr_t address, std::span<channel::OrderedPage> pages) {
+  if (sys(SYS_madvise, address, pages.size() * kPageBytes, MADV_DONTNEED) == 0)
+    return report(pages, Outcome::gone);
+  drop_singly(address, pages);
 }
 
 // Old contents must not come back where zeros are due. This thread has no stderr, so it can only trap.
@@ -190,7 +195,7 @@ size_t PageRemover::take_steps(channel::Channel& channel, Orders orders, uint32_
       const bool is_spared = must_spare(channel, step.pages) ||
                              !looks_soon_leave(address_of(step.pages.first), bytes_of(pages.size()));
       if (step.action == Action::drop && !is_spared) {
-        drops.set(drops.count++, address_of(step.pages.first), pages);
+        list_drop(channel.removals, step.pages, pages, evictor, drops);
       } else if (step.action != Action::move || is_spared || !userfaults_->are_tied()) {
         report(pages, Outcome::stayed);
       } else {
@@ -203,6 +208,17 @@ size_t PageRemover::take_steps(channel::Channel& channel, Orders orders, uint32_
     }
   }
   return end;
+}
+
+// A call for several pages stops at a locked one, and does not say how many it has dropped. Asking again for
+// each tells, but only if none has been locked since. So a lock waits for the listed pages, and beside one
+// that has begun, each page has only one call.
+void PageRemover::list_drop(channel::Removals& removals, PageRange pages, Pages ordered, uint32_t evictor,
+                            Drops& drops) {
+  const uintptr_t address = address_of(pages.first);
+  if (Departure(pages, evictor).count_free(pages) == pages.count)
+    return drops.set(drops.count++, address, ordered);
+  as_ordered(removals, removing_, pages, [&] { drop_singly(address, ordered); });
 }
 
 void PageRemover::spare(PageRange pages) { spared_pages = pages; }

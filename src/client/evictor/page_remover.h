@@ -90,6 +90,7 @@ class PageRemover {
   [[nodiscard]] size_t first_place_for(const channel::Channel& channel, Orders orders, uint32_t evictor);
   void offer_core(const channel::Channel& channel, uint32_t evictor);
   size_t take_steps(channel::Channel& channel, Orders orders, uint32_t evictor, size_t first, Drops& drops);
+  void list_drop(channel::Removals& removals, PageRange pages, Pages ordered, uint32_t evictor, Drops& drops);
   [[nodiscard]] static bool is_block(size_t first_place) { return first_place % kPlacesEach != 0; }
   void discard(channel::Channel& channel, PageRange pages);
   void migrate_in_place(const channel::Channel& channel, const channel::Order& order) const;

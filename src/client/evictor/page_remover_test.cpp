@@ -95,13 +95,15 @@ class PageRemoverTest : public testing::Test {
                            const auto& then) {
     auto& channel = *channel_.as<channel::Channel>();
     std::promise<int> listener;
-    std::future<std::string> outcome = std::async(std::launch::async, [&] {
+    std::packaged_task<std::string()> task([&] {
       SeccompProgram filter(SECCOMP_RET_ALLOW);
       filter.add(call, SECCOMP_RET_USER_NOTIF, {});
       listener.set_value(
           static_cast<int>(filter.install(SECCOMP_RET_ALLOW, SECCOMP_FILTER_FLAG_NEW_LISTENER)));
       return carry_out(steps);
     });
+    std::future<std::string> outcome = task.get_future();
+    const std::jthread thread(std::move(task));  // It calls madvise as it ends, so the listener closes first.
     const Fd calls(listener.get_future().get());
     for (bool is_first = true; outcome.wait_for(std::chrono::milliseconds(1)) != std::future_status::ready;) {
       seccomp_notif made{};
@@ -153,6 +155,29 @@ TEST_F(PageRemoverTest, ALockedPageStopsNoOtherDrop) {
   lock(3);
   EXPECT_EQ(carry_out({{Action::drop, {0, 1}}, {Action::drop, {2, 3}}, {Action::drop, {6, 2}}}), "..=...");
   EXPECT_EQ(contents(), ".b.d.f..");
+}
+
+// A drop stops at page 3, and page 1 is locked before the evictor asks which have gone.
+TEST_F(PageRemoverTest, APageThatIsLockedAfterItsDropHasNotStayed) {
+  lock(3);
+  std::future<void> locking;
+  const auto lock_another = [&] {
+    locking = std::async(std::launch::async, [&] {
+      const MappingChange change({1, 1});
+      EXPECT_EQ(sys(SYS_mlock2, page(1), kPageBytes, MLOCK_ONFAULT), 0);
+    });
+    locking.wait_for(std::chrono::milliseconds(100));
+  };
+  EXPECT_EQ(want_back_at(SYS_madvise, 0, {{Action::drop, {0, 5}}}, lock_another), "...=.");
+  EXPECT_EQ(contents(), "...d.fgh");
+}
+
+TEST_F(PageRemoverTest, BesideALockThatHasBegunNoPageGoesUnreported) {
+  lock(3);
+  const MappingChange change({1, 1});
+  const auto lock_another = [&] { EXPECT_EQ(sys(SYS_mlock2, page(1), kPageBytes, MLOCK_ONFAULT), 0); };
+  EXPECT_EQ(want_back_at(SYS_madvise, 0, {{Action::drop, {0, 5}}}, lock_another), ".=.=.");
+  EXPECT_EQ(contents(), ".b.d.fgh");
 }
 
 TEST_F(PageRemoverTest, DropsALongRunInPiecesAroundLockedPages) {
