@@ -24,7 +24,7 @@ A process has 256 GiB of far addresses. One that keeps 256 MiB of private mappin
 | `mprotect` that takes writing away | Leaves dirty pages in the cache if they lie in runs of 32 on average, or in up to eight ranges of 1 MiB in a program that keeps giving it back. It writes others back first |
 | A heap that keeps growing | Is committed and filled ahead by a quarter of its growth, from 1 to 16 MiB. Those pages stay inaccessible until it reaches them |
 | `mremap` | Grows in place if it can. Otherwise it moves, and leaves room for later growth. Pinned pages cannot move: `EBUSY` |
-| `MADV_DONTNEED`, `MADV_FREE` | Give zeros at once, except that `MADV_FREE` keeps pages that a program frees and uses again while it does not page. Small discards by glibc, or by a shared jemalloc, mimalloc or tcmalloc, are zeroed in place and keep their frames: an eighth of the process's and 16 MiB at most |
+| `MADV_DONTNEED`, `MADV_FREE` | Give zeros at once, except that `MADV_FREE` keeps pages that a program frees and uses again while it does not page, and [those that may be held](bugs/madv-free-loses-reads-into-a-registered-buffer.md). Small discards by glibc, or by a shared jemalloc, mimalloc or tcmalloc, are zeroed in place and keep their frames: an eighth of the process's and 16 MiB at most |
 | `malloc_trim` | Leaves 1 MiB at the top of the heap |
 | Same-page merging, as with systemd's `MemoryKSM=yes` | Never applies to far memory. `PR_SET_MEMORY_MERGE` fails with `EINVAL` once the program has started, but an inherited setting still holds for local memory |
 | `MADV_DONTFORK`, `MADV_WIPEONFORK`, `MADV_POPULATE_*` | As in Linux. Advice about speed is accepted and ignored |

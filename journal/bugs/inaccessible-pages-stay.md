@@ -2,7 +2,7 @@
 
 **Found by:** A model, while fixing [the general case](read-only-dirty-pages-killed.md).
 
-**How it shows.** A child that was forked after `setuid` pins changed pages, makes them `PROT_NONE` and unpins them. They never leave, and count against its quota. Their contents stay right.
+**How it shows.** A child that was forked after `setuid` pins changed pages, makes them `PROT_NONE` and unpins them, or does so with a lock. They never leave, and count against its quota. Their contents stay right.
 
 **Cause.** Such pages can be read only through `/proc/PID/mem`, and a process that is not dumpable may not open its own.
 

@@ -16,12 +16,14 @@ add_executable(behaviour
   behaviour/fork_test.cpp
   behaviour/futex_test.cpp
   behaviour/habit_test.cpp
+  behaviour/holder_test.cpp
   behaviour/kernel_access_test.cpp
   behaviour/madvise_test.cpp
   behaviour/malloc_test.cpp
   behaviour/mmap_test.cpp
   behaviour/model_test.cpp
   behaviour/mremap_test.cpp
+  behaviour/never_wider_test.cpp
   behaviour/nudge_test.cpp
   behaviour/one_step_test.cpp
   behaviour/placement_test.cpp

@@ -104,6 +104,20 @@ class Evictor {
   static void stop_sparing() { PageRemover::spare({}); }
 
   [[nodiscard]] bool reads_closed_pages() const { return remover_.reads_closed_pages(); }
+  // If so, copies the first of these pages that are mapped to local memory, and returns how many.
+  uint32_t read_closed(PageRange pages, uintptr_t to) {
+    struct Read {
+      void operator()() { result = remover->read_closed(reinterpret_cast<void*>(to), from, bytes); }
+
+      const PageRemover* remover;
+      uintptr_t to;
+      uintptr_t from;
+      size_t bytes;
+      long result = 0;
+    };
+    const Read read{&remover_, to, arena_address() + bytes_of(pages.first), bytes_of(pages.count)};
+    return std::max(have_done(read).result, 0L) / kPageBytes;
+  }
   PageMarks& unreachable_zeros() { return remover_.unreachable_zeros(); }
   PageMarks& read_only_pages() { return remover_.read_only_pages(); }
 

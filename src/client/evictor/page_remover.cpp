@@ -112,7 +112,7 @@ MaybeFailure PageRemover::open(uintptr_t arena_address, Userfaults& userfaults, 
   own_memory_ = open_in(AT_FDCWD, "/proc/thread-self/mem");
   // A kernel may be set to refuse that. The page after a part of the staging area is never opened.
   char byte = 0;
-  reads_closed_pages_ = sys(SYS_pread64, own_memory_, &byte, 1, staged_at(channel::kOrderPages)) == 1;
+  reads_closed_pages_ = read_closed(&byte, staged_at(channel::kOrderPages), 1) == 1;
   return std::nullopt;
 }
 
@@ -431,8 +431,7 @@ bool PageRemover::copy_out(channel::Channel& channel, PageRange pages, Pages ord
 
 // Through /proc, its protection does not matter.
 bool PageRemover::read_page(void* to, uintptr_t from) const {
-  if (own_memory_ >= 0)
-    return std::cmp_equal(sys(SYS_pread64, own_memory_, to, kPageBytes, from), kPageBytes);
+  if (own_memory_ >= 0) return std::cmp_equal(read_closed(to, from, kPageBytes), kPageBytes);
   if (sys(SYS_madvise, from, kPageBytes, MADV_POPULATE_READ) < 0) return false;
   copy_page(to, from);
   return true;

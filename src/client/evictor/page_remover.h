@@ -39,6 +39,10 @@ class PageRemover {
   Pauses& pauses() { return pauses_; }
   // Whether a dirty page can leave that the program has made inaccessible.
   [[nodiscard]] bool reads_closed_pages() const { return reads_closed_pages_; }
+  // If so. It stops at a page that is not mapped, and returns the bytes read or a negative errno.
+  [[nodiscard]] long read_closed(void* to, uintptr_t from, size_t bytes) const {
+    return sys(SYS_pread64, own_memory_, to, bytes, from);
+  }
   [[nodiscard]] long own_pidfd() const { return own_pidfd_; }
   [[nodiscard]] uintptr_t staged_at(size_t index) const { return staging_ + (index * kPageBytes); }
   [[nodiscard]] static size_t block_of(uint32_t evictor) {

@@ -18,6 +18,8 @@ constexpr Usage kFilledFree{.backed = true, .unreachable_zeros = true};
 // Whether the daemon may fill such pages as writable ones.
 bool is_writable(Usage usage) { return (usage.protection & PROT_WRITE) != 0 || usage.unreachable_zeros; }
 
+bool is_closed(Usage usage) { return (usage.protection & PROT_READ) == 0 && !is_writable(usage); }
+
 // The start of the pages, up to one step's worth of dirty ones.
 PageRange first_step_of_flush(const channel::PageBits& dirty, PageRange pages) {
   Page end = pages.first;
@@ -82,10 +84,12 @@ MaybeFailure Arena::serve_faults() {
 }
 
 farfence_error Arena::map(PageRange pages, int protection, Contents contents) {
-  const Usage usage{Usage::Kind::far, static_cast<uint8_t>(protection), protection != PROT_NONE};
+  const bool backed = protection != PROT_NONE || contents == Contents::to_come;
+  const Usage usage{Usage::Kind::far, static_cast<uint8_t>(protection), backed};
   if (contents == Contents::zeros && (protection & PROT_WRITE) != 0 && !kernel_would_open(pages))
     return FARFENCE_ERROR_SYSTEM;
-  if (!prepare_to_take_back(pages, protection)) return FARFENCE_ERROR_SYSTEM;
+  // Nothing may be replaced while room can still be refused.
+  if (!prepare_to_take_back(pages, backed ? protection | PROT_READ : PROT_NONE)) return FARFENCE_ERROR_SYSTEM;
   if (const farfence_error error = usage.backed ? commitment_.back(pages) : FARFENCE_OK) return error;
   lowest_ = std::min(lowest_, pages.first);
   const Hold hold = hold_access(pages);
@@ -232,33 +236,54 @@ long Arena::change_protection(PageRange pages, int protection) const {
 }
 
 // The kernel moves only writable pages. A dirty page that is read-only leaves slowly, and one that is not
-// even readable only if the process may open its /proc/PID/mem.
+// even readable only if the process may open its /proc/PID/mem. One that a fork has shared leaves before it
+// is closed: see write_back_closed.
 void Arena::prepare_for_no_writing(PageRange pages, int protection) {
-  const bool can_leave = (protection & PROT_READ) != 0 || host_.evictor.reads_closed_pages();
-  if (regions_.any_of(pages, [](const Region& region) { return is_writable(region.usage); })) {
+  const channel::Channel& channel = host_.evictor.channel();
+  const bool closes = (protection & PROT_READ) == 0;
+  const bool can_leave = !closes || reads_closed_pages();
+  const bool closes_shared = closes && regions_.any_of(pages, [&](const Region& region) {
+    return region.usage.backed && !channel.guarded.all(false, region.pages);
+  });
+  const auto may_stay_dirty = [&] {
+    return (can_leave && are_dirty_in_long_runs(channel, pages)) ||
+           brief_protections_.on_taking_writing(pages, can_leave);
+  };
+  if (closes_shared ||
+      regions_.any_of(pages, [](const Region& region) { return is_writable(region.usage); })) {
     mark_writable(pages, false);
-    const channel::Channel& channel = host_.evictor.channel();
-    if (!may_be_dirty(channel, pages) || (can_leave && are_dirty_in_long_runs(channel, pages)) ||
-        brief_protections_.on_taking_writing(pages, can_leave) || write_back(pages))
-      return;
+    if (!may_be_dirty(channel, pages) || (!closes_shared && may_stay_dirty()) || write_back(pages)) return;
   }
   if (can_leave) return;
   regions_.for_each(pages, [&](const Region& region) {
-    if ((region.usage.protection & PROT_READ) != 0) write_back_as_read_only(region);
+    if ((region.usage.protection & PROT_READ) != 0 && may_leave_dirty(region))
+      write_back_under(region, region.usage.protection & ~PROT_WRITE);
   });
 }
 
-// For a child of fork that cannot read what its parent could.
-void Arena::write_back_closed(const Region& region) {
-  write_back_as_read_only(region);
+bool Arena::may_leave_dirty(const Region& region) const {
+  return region.usage.backed && !region.usage.locked && !is_filled_ahead(region.pages) &&
+         !host_.evictor.channel().unprotected.all(false, region.pages);
+}
+
+void Arena::write_back_closed() {
+  if (!reads_closed_pages()) return;
+  regions_.for_each(kWholeArena, [&](const Region& region) {
+    if (is_closed(region.usage) && may_leave_dirty(region)) write_back(region.pages);
+  });
+}
+
+// The same for what the parent could not write back. This child may be unable to read what its parent could.
+// It has one thread, which has yet to return from fork, so nobody can see its pages open.
+void Arena::write_back_in_new_child(const Region& region) {
+  write_back_under(region, reads_closed_pages() ? region.usage.protection : PROT_READ);
   mark_protection(region.pages);
 }
 
 // Leaves the region's protection as it was.
-void Arena::write_back_as_read_only(const Region& region) {
+void Arena::write_back_under(const Region& region, int protection) {
   const auto [pages, usage] = region;
-  if (usage.locked || is_filled_ahead(pages) || host_.evictor.channel().unprotected.all(false, pages)) return;
-  if (change_protection(pages, (usage.protection & ~PROT_WRITE) | PROT_READ) == 0) {
+  if (change_protection(pages, protection) == 0) {
     host_.evictor.read_only_pages().mark(pages);
     write_back(pages);
     host_.evictor.read_only_pages().unmark(pages);
@@ -276,6 +301,20 @@ void Arena::discard(PageRange pages) {
     regions_.assign(region.pages, region.usage);
     commitment_.empty(region.pages);
   });
+}
+
+// Only a dirty page can be held for a write, and a flush tests those. That takes a millisecond, so a short
+// range keeps them instead. An extent that has some is discarded before much of it has been sent.
+void Arena::discard_unheld(PageRange pages) {
+  const channel::PageBits& dirty = host_.evictor.channel().unprotected;
+  if (pages.count < kExtentPages && !dirty.all(false, pages)) return;
+  const Hold hold = hold_writes(pages);
+  for (Page first = pages.first; first < pages.end(); LongCall::let_others_in()) {
+    const Extent end = std::max(extent_of(dirty.find(true, first, pages.end())), extent_of(first) + 1);
+    const PageRange piece{first, std::min(first_page_of(end), pages.end()) - first};
+    if (next_used(piece).count == 0 || write_back(piece)) discard(piece);
+    first = piece.end();
+  }
 }
 
 bool Arena::fill_ahead(PageRange pages) {
@@ -351,6 +390,26 @@ bool Arena::write_back(PageRange pages) {
   }
 }
 
+// A fetched page may leave again before it is read, but not every time.
+long Arena::read_closed(PageRange pages, uintptr_t to) {
+  constexpr int kMostFetchesInVain = 1000;
+  for (int in_vain = 0; pages.count != 0;) {
+    uint32_t done = host_.evictor.read_closed(pages, to);
+    if (done == 0) {
+      const channel::Mailbox& mailbox = host_.evictor.channel().mailbox;
+      if (++in_vain > kMostFetchesInVain) return -EFAULT;
+      if (host_.call(channel::Call::fetch, pages) != FARFENCE_OK)
+        return mailbox.refusal == channel::Refusal::invalid ? -EFAULT : -EBUSY;
+      done = mailbox.value;
+      std::memset(reinterpret_cast<void*>(to), 0, bytes_of(done));
+    }
+    if (done != 0) in_vain = 0;
+    pages = {pages.first + done, pages.count - done};
+    to += bytes_of(done);
+  }
+  return 0;
+}
+
 bool Arena::unshare(uintptr_t address, size_t bytes) {
   channel::Channel& channel = host_.evictor.channel();
   const std::optional<PageRange> far = pages_at(address, bytes);
@@ -368,6 +427,7 @@ uint32_t Arena::move(PageRange from, Page to) {
 }
 
 void Arena::fill(PageRange pages, uintptr_t local_contents) {
+  if (is_closed(regions_.at(pages.first).usage)) host_.evictor.read_only_pages().mark(pages);
   const size_t bytes = bytes_of(pages.count);
   for (size_t done = 0, most = bytes; done < bytes;) {
     const PageRange band = userfaults().first_band(*pages_at(address_of(pages.first) + done, bytes - done));
@@ -412,7 +472,6 @@ void Arena::set_locked(PageRange pages, bool locked) {
     if (!region.usage.is_far() || std::exchange(region.usage.locked, locked) == locked) return;
     regions_.assign(region.pages, region.usage);
     host_.evictor.read_only_pages().unmark(region.pages);
-    if (!locked && (region.usage.protection & PROT_READ) == 0) write_back_as_read_only(region);
     mark_protection(region.pages);
   });
   recount_locks();
@@ -422,7 +481,7 @@ void Arena::recount_locks() const {
   if (has_locked_) std::ignore = may_lock(0);
 }
 
-void Arena::set_flag(PageRange pages, bool Usage::* flag, bool value) {
+void Arena::set_flag(PageRange pages, bool Usage::*flag, bool value) {
   regions_.for_each(pages, [&](Region region) {
     if (!region.usage.is_far()) return;
     region.usage.*flag = value;
@@ -446,8 +505,7 @@ void Arena::settle_in_child() {
     if (region.usage.is_foreign()) return host_.evictor.channel().foreign.set(region.pages, true);
     if (region.usage.wiped_in_child) discard(region.pages);
     if (is_writable(region.usage)) return mark_writable(region.pages, true);
-    if (region.usage.backed && region.usage.protection == PROT_NONE && !host_.evictor.reads_closed_pages())
-      write_back_closed(region);
+    if (is_closed(region.usage) && may_leave_dirty(region)) write_back_in_new_child(region);
   });
 }
 

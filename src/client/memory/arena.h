@@ -5,6 +5,8 @@
 // - Pages that are not backed hold no data, here or on donors, so they read as zeros once mapped.
 // - The daemon knows of no foreign page, and cannot install one.
 // - Other threads see a call as one step, since their faults are held until it ends.
+// - No page that the program has mapped is opened further than it has asked, even for a moment. A hold
+//   stops only faults, and so no read of a page that is mapped.
 // - Far and free pages stay out of children, except during a fork that the daemon has been told of.
 #pragma once
 
@@ -108,6 +110,8 @@ class Arena {
   // For far pages.
   farfence_error protect(PageRange pages, int protection);
   void discard(PageRange pages);
+  // For MADV_FREE, which may keep any page, and must keep one that the kernel holds.
+  void discard_unheld(PageRange pages);
   // Commits pages that are not backed, and lets the daemon fill them, though they stay inaccessible.
   bool fill_ahead(PageRange pages);
   // The same, but the regions have them as writable already, so that opening them changes no books.
@@ -135,10 +139,19 @@ class Arena {
   }
   // For pages whose writes are held. False if some dirty page could not leave.
   bool write_back(PageRange pages);
+  // Before a fork. A child could not be given its own copy of a page that it may not read: see `unshare`.
+  void write_back_closed();
+  // Whether pages that the program may not read can be read here, and can leave once they are dirty.
+  [[nodiscard]] bool reads_closed_pages() const { return host_.evictor.reads_closed_pages(); }
+  // If so, copies such pages of one extent to local memory. Their writes are held. Returns zero, -EFAULT for
+  // a lost page, or -EBUSY if they cannot be fetched just now.
+  [[nodiscard]] long read_closed(PageRange pages, uintptr_t to);
   // Before pages are moved, far or local. False if a child of fork still shares one that the kernel may hold.
   [[nodiscard]] bool unshare(uintptr_t address, size_t bytes);
   // Empties pages that are held, so that contents can come.
   void clear(PageRange pages) { commitment_.clear(pages); }
+  // Empties pages whose contents have gone elsewhere. They stay backed, so that those can return.
+  void vacate(PageRange pages) { commitment_.give_back(pages); }
   // Moves as many of the first pages as will go without copying, and returns how many.
   uint32_t move(PageRange from, Page to);
   void fill(PageRange pages, uintptr_t local_contents);
@@ -148,7 +161,7 @@ class Arena {
   [[nodiscard]] bool kernel_would_lock(uint32_t count) const;
   // Before the kernel locks pages, and after it has unlocked them.
   void set_locked(PageRange pages, bool locked);
-  void set_flag(PageRange pages, bool Usage::* flag, bool value);
+  void set_flag(PageRange pages, bool Usage::*flag, bool value);
 
   long set_inherited(bool inherited);
   // In a child of fork, once its evictor has started.
@@ -168,8 +181,9 @@ class Arena {
   [[nodiscard]] const Userfaults& userfaults() const { return host_.evictor.userfaults(); }
   [[nodiscard]] long change_protection(PageRange pages, int protection) const;
   void prepare_for_no_writing(PageRange pages, int protection);
-  void write_back_closed(const Region& region);
-  void write_back_as_read_only(const Region& region);
+  [[nodiscard]] bool may_leave_dirty(const Region& region) const;
+  void write_back_in_new_child(const Region& region);
+  void write_back_under(const Region& region, int protection);
   void mark_protection(PageRange pages);
   void mark_writable(PageRange pages, bool writable);
 

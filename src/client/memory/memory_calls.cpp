@@ -236,8 +236,11 @@ long MemoryCalls::madvise(uintptr_t address, size_t bytes, int advice) {
 
 long MemoryCalls::advise_far(const Region& region, int advice) {
   switch (advice) {
-    case MADV_DONTNEED:
     case MADV_FREE:
+      if (region.usage.locked) return -EINVAL;
+      if (region.usage.backed) arena_.discard_unheld(region.pages);
+      return 0;
+    case MADV_DONTNEED:
       if (region.usage.locked) return -EINVAL;
       [[fallthrough]];
     case MADV_DONTNEED_LOCKED:

@@ -35,16 +35,20 @@ bool copy_unless_zeros(uintptr_t from, uintptr_t to) {
 
 }  // namespace
 
-Mover::Mover(Arena& arena, PageRange source)
-    : arena_(arena), source_(source), writes_(arena.hold_writes(source)), vacated_(arena.hold_access({})) {}
+Mover::Mover(Arena& arena, PageRange source, Means means)
+    : arena_(arena),
+      source_(source),
+      means_(means),
+      writes_(arena.hold_writes(source)),
+      vacated_(arena.hold_access({})) {}
 
 Mover::~Mover() { sys(SYS_madvise, buffer.data(), buffer.size(), MADV_DONTNEED); }
 
-long Mover::take_to(PageRange vacant) {
+long Mover::take_to(PageRange vacant, int protection) {
   long result = 0;
   {
     const Hold arriving = arena_.hold_access(vacant);
-    if (arena_.map(vacant, kReadWrite, Arena::Contents::to_come) != FARFENCE_OK) return -ENOMEM;
+    if (arena_.map(vacant, protection, Arena::Contents::to_come) != FARFENCE_OK) return -ENOMEM;
     taken_ = {vacant.first, 0};
     result = take_room(source_, vacant.first) ? carry(source_, vacant.first, Users::any) : -ENOMEM;
   }
@@ -70,11 +74,13 @@ long Mover::pass_on(PageRange to, int protection) {
 long Mover::pass_out(uintptr_t address, size_t bytes, int protection) {
   const long local = map_local(bytes);
   if (local < 0) return local;
-  for_each_used(arena_, taken_, [&](PageRange run) {
-    copy_unless_zeros(arena_.address_of(run.first), local + bytes_of(run.first - taken_.first));
-    return 1;
+  long result = for_each_used(arena_, taken_, [&](PageRange run) -> long {
+    const uintptr_t to = local + bytes_of(run.first - taken_.first);
+    if (arena_.is_readable(run.first)) return copy_unless_zeros(arena_.address_of(run.first), to), 1;
+    const long read = arena_.read_closed(run, to);
+    return read < 0 ? read : run.count;
   });
-  long result = sys(SYS_mprotect, local, bytes, protection);
+  if (result == 0) result = sys(SYS_mprotect, local, bytes, protection);
   if (result == 0) result = sys(SYS_mremap, local, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, address);
   if (result < 0) sys(SYS_munmap, local, bytes);
   return std::min(result, 0L);
@@ -126,8 +132,9 @@ void Mover::carry_surely(PageRange from, Page to) {
   if (carry(from, to, Users::caller) < 0) stop_program({"a far page was lost while mremap moved it"});
 }
 
-// Returns how many pages have gone. A dirty page that neither moves nor leaves is pinned, perhaps only for a
-// moment: a copy would miss what a device writes to it later.
+// Returns how many pages have gone. A dirty page that neither moves nor leaves is pinned or held, perhaps
+// only for a moment: a copy would miss what a device writes to it later. One that has been taken cannot be
+// refused any more, but it has moved once, and will again.
 long Mover::carry_first(PageRange run, Page to, Users users) {
   constexpr uint32_t kWorthMoving = 16;
   constexpr int kTries = 20;
@@ -138,35 +145,44 @@ long Mover::carry_first(PageRange run, Page to, Users users) {
     if (const uint32_t moved = move(run, to, users)) return moved;
   }
   run.count = std::min(run.count, kBufferPages);
-  for (int tries = 0; users == Users::any && !arena_.write_back(run); ++tries) {
-    if (const uint32_t moved = move(run, to, users)) return moved;
-    if (tries == kTries) return -EBUSY;
+  const bool may_be_held = users == Users::any || has_moved_;
+  for (int tries = 0; users == Users::caller || tries <= kTries; ++tries) {
+    const long done = !may_be_held || arena_.write_back(run) ? copy(run, to, users) : move(run, to, users);
+    if (done != 0 && done != -EBUSY) return done;
     if (run.count == 1) sys(SYS_nanosleep, &kPause, nullptr);
     run.count = std::max(run.count / 2, 1U);
   }
-  return copy(run, to, users);
+  return -EBUSY;
 }
 
 uint32_t Mover::move(PageRange run, Page to, Users users) {
-  if (!has_room(to)) return 0;
+  if (means_ == Means::copies || !has_room(to)) return 0;
   vacate_until(run.end(), users);
   const uint32_t moved = arena_.move(run, to);
   vacate_until(run.first + moved, users);
+  has_moved_ |= moved != 0;
   return moved;
 }
 
 long Mover::copy(PageRange run, Page to, Users users) {
-  // Unlike a touch, this survives a lost page.
-  if (arena_.on_pages(SYS_madvise, run, MADV_POPULATE_READ) < 0) return -EFAULT;
+  const bool is_closed = !arena_.is_readable(run.first);
+  if (is_closed) {
+    if (const long result = arena_.read_closed(run, buffer_page(0)); result < 0) return result;
+  } else if (arena_.on_pages(SYS_madvise, run, MADV_POPULATE_READ) < 0) {
+    return -EFAULT;  // Unlike a touch, that survives a lost page.
+  }
+  const auto has_buffered_data = [&](uint32_t index) {
+    return is_closed ? !holds_zeros(buffer_page(index))
+                     : copy_unless_zeros(arena_.address_of(run.first + index), buffer_page(index));
+  };
   for (uint32_t first = 0, end = 0; first < run.count; first = ++end) {
-    while (end < run.count && copy_unless_zeros(arena_.address_of(run.first + end), buffer_page(end - first)))
-      ++end;
+    while (end < run.count && has_buffered_data(end)) ++end;
     if (end == first) continue;
     if (!has_room(to) && arena_.take_room({to, 1}) != FARFENCE_OK) return -ENOMEM;  // A write raced the hold.
-    arena_.fill({to + first, end - first}, buffer_page(0));
+    arena_.fill({to + first, end - first}, buffer_page(first));
   }
   vacate_until(run.end(), users);
-  arena_.discard(run);  // So that the old pages are neither kept in the cache nor written back.
+  arena_.vacate(run);  // So that the old pages are neither kept in the cache nor written back.
   return run.count;
 }
 

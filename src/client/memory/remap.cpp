@@ -35,6 +35,17 @@ PageRange first_mapping_of(const RegionMap& regions, PageRange pages) {
   return mapping;
 }
 
+// The kernel moves no page that is executable too.
+int while_moving(int protection) { return (protection & PROT_WRITE) != 0 ? kReadWrite : protection; }
+
+// Such pages would have to be opened, for other threads too.
+bool has_unreadable_contents(const Arena& arena, PageRange pages) {
+  return !arena.reads_closed_pages() && arena.regions().any_of(pages, [&](const Region& region) {
+    return region.usage.backed && !arena.is_readable(region.pages.first) &&
+           arena.next_used(region.pages).count != 0;
+  });
+}
+
 bool flags_are_valid(int flags, bool resizing) {
   if ((flags & ~(MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP)) != 0) return false;
   if (flags != 0 && (flags & MREMAP_MAYMOVE) == 0) return false;
@@ -153,14 +164,16 @@ long MemoryCalls::remap_far(const Span& from, const Span& to, int flags, Usage u
 long MemoryCalls::relocate(const Span& from, const Span& to, int flags, int protection) {
   const bool direct = !to.outside() && arena_.regions().all_free(to.inside);
   const auto stop = direct ? to.inside : find_free_beside(arena_.regions(), from.inside.count, to.inside);
+  if (has_unreadable_contents(arena_, from.inside)) return -EBUSY;
   if (stop && !arena_.unshare(from.address, from.bytes)) return -EBUSY;
   if (!stop || !make_movable(from.inside, protection)) return -ENOMEM;
   const LongCall whole(arena_, {from.inside, to.inside, *stop});
-  Mover mover(arena_, from.inside);
-  if (const long result = mover.take_to(*stop); result < 0) return result;
+  const bool can_move = direct ? (protection & PROT_WRITE) != 0 : !to.outside() && protection == kReadWrite;
+  Mover mover(arena_, from.inside, can_move ? Mover::Means::moves_too : Mover::Means::copies);
+  if (const long result = mover.take_to(*stop, while_moving(protection)); result < 0) return result;
   if (!direct) {
     const long result = to.outside() ? mover.pass_out(to.address, to.bytes, protection)
-                                     : mover.pass_on(to.inside, protection | PROT_READ);
+                                     : mover.pass_on(to.inside, protection);
     if (result < 0) mover.put_back();
     arena_.unmap(*stop);
     if (result < 0) return result;
@@ -171,7 +184,7 @@ long MemoryCalls::relocate(const Span& from, const Span& to, int flags, int prot
 
 // See Mover.
 bool MemoryCalls::make_movable(PageRange pages, int protection) {
-  const int movable = (protection & PROT_WRITE) != 0 ? kReadWrite : protection | PROT_READ;
+  const int movable = while_moving(protection);
   return !arena_.regions().any_of(pages, [&](const Region& region) {
     const bool needs_protecting = region.usage.backed && protection != movable;
     return (needs_protecting && arena_.protect(region.pages, movable) != FARFENCE_OK) ||

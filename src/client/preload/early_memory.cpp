@@ -34,8 +34,9 @@ bool maps_what_could_be_far(const SystemCall& call) {
 // It is for the evictor to run, since the program's own filter may forbid these calls.
 struct HolderTest {
   void operator()() {
-    held = may_be_held(address, bytes,
-                       [&] { return are_readable({reinterpret_cast<const uint8_t*>(address), bytes}); });
+    held = may_be_held(address, bytes, [&] {
+      return are_readable({reinterpret_cast<const uint8_t*>(address), bytes});
+    });
     end_migration(address, bytes);
   }
 
@@ -68,10 +69,12 @@ class Edit {
 // What a mapping keeps when it grows.
 struct Traits {
   int protection = kReadWrite;
+  bool is_readable = true;
   bool is_locked = false;
   bool wipes_on_fork = false;
 };
 
+// It writes to the page, which parts one that a fork has shared from its holder.
 int protection_at(uintptr_t address) {
   const auto allows = [&](int access) { return sys(SYS_madvise, address, kPageBytes, access) != -EINVAL; };
   if (allows(MADV_POPULATE_WRITE)) return kReadWrite;
@@ -88,17 +91,19 @@ bool is_one_mapping(uintptr_t address, size_t bytes) {
 }
 
 // A raw call may have put a file or shared memory in an early mapping's place. The kernel wipes neither. This
-// too is for the evictor to run.
-struct PrivacyTest {
+// too is for the evictor to run. It maps pages in swap again, so that the daemon sees who shares them.
+struct Inspection {
   void operator()() {
     is_private = sys(SYS_madvise, address, bytes, MADV_WIPEONFORK) != -EINVAL;
     if (is_private && !wipes_on_fork) sys(SYS_madvise, address, bytes, MADV_KEEPONFORK);
+    is_readable = is_private && sys(SYS_madvise, address, bytes, MADV_POPULATE_READ) != -EINVAL;
   }
 
   uintptr_t address;
   size_t bytes;
   bool wipes_on_fork;
   bool is_private = false;
+  bool is_readable = false;
 };
 
 // Its first bytes are writable, to be filled.
@@ -114,7 +119,8 @@ long map_far_like(MemoryCalls& calls, size_t bytes, size_t first_bytes, const Tr
   return address;
 }
 
-// The kernel first takes the pages to an address that nobody knows, so no write can come after the copy.
+// The kernel first takes the pages to an address that nobody knows, so no write can come after the copy. Only
+// there are they opened.
 long grow_into_far_memory(Attachment& attachment, uintptr_t address, size_t bytes, size_t new_bytes,
                           const Traits& traits) {
   MemoryCalls& calls = attachment.calls;
@@ -124,18 +130,17 @@ long grow_into_far_memory(Attachment& attachment, uintptr_t address, size_t byte
   const auto must = [](long result) {
     if (result < 0) stop_program({"cannot finish moving a mapping: ", cause_of(result)});
   };
-  if (!attachment.arena.unshare(address, bytes) || stays_held(attachment.host.evictor, address, bytes))
-    return -EBUSY;
   const long grown = map_far_like(calls, new_bytes, bytes, traits);
   if (grown < 0) return grown;
   const long aside = calls.mmap(0, bytes, PROT_NONE, kAnonymous, -1, 0);
   const long taken = move(address, aside);
+  if (taken >= 0 && !traits.is_readable) sys(SYS_mprotect, aside, bytes, traits.protection | PROT_READ);
   if (taken < 0) {
     calls.munmap(grown, new_bytes);
   } else if (!stays_held(attachment.host.evictor, aside, bytes)) {
     std::memcpy(reinterpret_cast<void*>(grown), reinterpret_cast<void*>(aside), bytes);
   } else {
-    must(move(aside, grown));  // Another thread has just begun a read.
+    must(move(aside, grown));  // They were closed, or another thread has just begun a read.
     if (traits.is_locked) calls.mlock(grown, bytes, MLOCK_ONFAULT);
   }
   if (taken >= 0 && traits.protection != kReadWrite)
@@ -218,10 +223,16 @@ std::optional<long> EarlyMemory::follow(Attachment& attachment, const SystemCall
   if (attachment.is_own_process()) attachment.host.mutex.stay_killable();
   if (!is_one_mapping(address, in_whole_pages(bytes))) return -EFAULT;
   Traits traits{.wipes_on_fork = mapping_at(address)->wipes_on_fork};
-  if (!attachment.host.evictor.have_done(PrivacyTest{address, bytes, traits.wipes_on_fork}).is_private) {
+  const Inspection found =
+      attachment.host.evictor.have_done(Inspection{address, bytes, traits.wipes_on_fork});
+  // Pages that a child still shares cannot be tested for holders. The kernel moves them whole.
+  if (!found.is_private || !attachment.arena.unshare(address, in_whole_pages(bytes))) {
     note_change(call);
     return std::nullopt;
   }
+  traits.is_readable = found.is_readable;
+  if (traits.is_readable && stays_held(attachment.host.evictor, address, in_whole_pages(bytes)))
+    return -EBUSY;
   if (any_is_protected_or_locked_) {
     traits.protection = protection_at(address);
     traits.is_locked = is_locked_at(address);
@@ -231,20 +242,19 @@ std::optional<long> EarlyMemory::follow(Attachment& attachment, const SystemCall
     }
     if (traits.is_locked && !attachment.arena.kernel_would_lock(0))
       return -EAGAIN;  // Nor could it be relocked.
-    sys(SYS_mprotect, address, bytes, traits.protection | PROT_READ);
   }
   if (traits.is_locked) sys(SYS_munlock, address, bytes);  // Or RLIMIT_MEMLOCK would count both mappings.
   const long grown = grow_into_far_memory(attachment, address, in_whole_pages(bytes), new_bytes, traits);
   if (grown < 0 && traits.is_locked) sys(SYS_mlock2, address, bytes, MLOCK_ONFAULT);
-  if (grown < 0 && traits.protection == PROT_NONE) sys(SYS_mprotect, address, bytes, PROT_NONE);
   if (grown >= 0) forget({address, bytes});
   return grown;
 }
 
 const EarlyMemory::Mapping* EarlyMemory::mapping_at(uintptr_t address) const {
   const auto known = mappings();
-  const auto found =
-      std::ranges::find_if(known, [&](const Mapping& each) { return each.overlaps({address, 1}); });
+  const auto found = std::ranges::find_if(known, [&](const Mapping& each) {
+    return each.overlaps({address, 1});
+  });
   return found != known.end() ? &*found : nullptr;
 }
 

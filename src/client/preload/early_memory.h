@@ -33,7 +33,8 @@ class EarlyMemory {
   [[nodiscard]] bool is_continued_by(const SystemCall& call) const;
 
   // For every call. An early mapping that mremap enlarges becomes a far one, unless the kernel holds one of
-  // its pages: that is EBUSY, as for far memory. Returns nothing for any other.
+  // its pages: that is EBUSY, as for far memory. Returns nothing for any other call, or if it must stay
+  // local.
   std::optional<long> follow(Attachment& attachment, const SystemCall& call);
 
  private:

@@ -15,6 +15,7 @@
 #include "client/os/pages.h"
 #include "client/preload/cold_ranges.h"
 #include "client/preload/inheritance.h"
+#include "client/preload/withheld_ranges.h"
 #include "client/traps/spare_stacks.h"
 
 namespace farfence::client {
@@ -234,7 +235,8 @@ long clone_with_arena(Attachment& attachment, const Arguments& arguments) {
     Hold::wake_waiters(attachment.host.evictor);
   }
   const ColdRanges cold(attachment.arena, channel);
-  const long opened = attachment.arena.set_inherited(true);
+  const WithheldRanges withheld(attachment.arena, channel);
+  const long opened = withheld.is_refused() ? -ENOMEM : attachment.arena.set_inherited(true);
   const long child = opened < 0 ? opened : own_system_call(SYS_clone, arguments);
   if (child != 0) channel.holds.fork_yields = false;
   close_far_memory(attachment.arena);
@@ -244,6 +246,7 @@ long clone_with_arena(Attachment& attachment, const Arguments& arguments) {
 // On a local stack, and so with its own copy of the arguments.
 [[gnu::noinline]] long fork_once(Attachment& attachment, Arguments arguments, channel::Call begin,
                                  Birth& birth) {
+  attachment.arena.write_back_closed();
   const std::optional<uint64_t> ticket = freeze(attachment, arguments, begin);
   if (!ticket) return -ENOMEM;
   if (*ticket == 0) return give_up();
@@ -251,6 +254,7 @@ long clone_with_arena(Attachment& attachment, const Arguments& arguments) {
   const long parent = sys(SYS_getpid);
   const long child = clone_with_arena(attachment, arguments);
   if (child == 0) {
+    WithheldRanges::forbid_copies(attachment);
     adopt_or_end(attachment, birth, parent);
     return 0;
   }
@@ -299,7 +303,7 @@ void undo_libcs_block_of_requests_to_end() {
 }  // namespace
 
 std::optional<Message> why_socket_is_hidden(const char* socket) {
-  struct stat unused{};
+  struct stat unused {};
   const long result = sys(SYS_newfstatat, AT_FDCWD, socket, &unused, 0);
   if (result != -ENOENT && result != -ENOTDIR && result != -EACCES)
     return std::nullopt;  // No other error proves it.

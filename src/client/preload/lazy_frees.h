@@ -2,7 +2,7 @@
 // have been used again since an earlier such call, and the process has lately had frames enough.
 //
 // Nobody learns whether a kept page is written again, so it counts as data, and is written back if it must
-// leave. That is why pages that are freed for the first time are discarded.
+// leave. That is why pages that are freed for the first time are left to Arena::discard_unheld.
 #pragma once
 
 #include "client/attachment.h"

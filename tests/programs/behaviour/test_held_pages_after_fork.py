@@ -287,7 +287,6 @@ while not select.select([sys.stdin], [], [], 0)[0]:
     assert holder.stdout.readline() == "True\n"
 
 
-@pytest.mark.known_bug("mremap-beside-a-child-is-refused", shows="refused")
 def test_it_grows_too_if_the_child_cannot_read_it(cluster, tmp_path):
     argv = [compile_c(tmp_path / "program", EARLY_MOVER), "hidden"]
     assert execute(argv).stdout == "copied\n"

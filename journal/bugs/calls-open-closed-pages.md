@@ -1,0 +1,32 @@
+# Memory calls opened pages for a moment, and other threads got in
+
+**Found by** a model that tested 0.7.0, in three ways. 0.6.1 has at least the first.
+
+**How it showed.**
+
+- While `mremap` moved a `PROT_NONE` mapping, other threads read its contents, and then zeros, in place of `SIGSEGV`. They could also read an early mapping while it grew.
+- While `mremap` moved a read-only mapping onto a hole, they could write to it.
+- While `munlock` ran, they could read a `PROT_NONE` page.
+
+**Cause.** Each call opened the pages in order to copy them, and relied on a hold. A hold stops only faults, and it ended before the pages were closed again.
+
+**Fix.** No call opens them. We went through every `mprotect` of the program's memory:
+
+| Caller | Now |
+|---|---|
+| `mremap`'s destination, and its stop | They have the source's protection from the start. `UFFDIO_COPY` fills any mapping |
+| `mremap`'s source | It stays closed. The evictor reads it through `/proc/PID/mem`. That raises no fault, so the new call `fetch` has the daemon map what is absent |
+| The same, if it is writable and executable | It loses execution meanwhile, which opens nothing |
+| `munlock` | It writes nothing back. The pages leave later, like any closed ones |
+| `mprotect` that closes pages | It only ever took writing away first |
+| The growth of an early mapping | The pages are opened once they are at an address that the program has not been given |
+| A new child that cannot read its closed pages | It still opens them to write them back. It has one thread, which is still inside `fork` |
+| The trial of `RLIMIT_DATA` | It opens free addresses under a hold, where no page is mapped |
+| Pages that are filled ahead | They are opened only by the call that gives them to the program |
+
+`Call::fill` would have fetched stored pages, with an earlier daemon too. But it cannot say that a page is all zeros, or lost, so the caller could have waited for ever.
+
+**Cost.** [Some processes cannot move closed pages](closed-pages-cannot-always-move.md), and in those, pages that are closed while locked [stay in the cache](inaccessible-pages-stay.md).
+Under a daemon of 0.7.0, a new library's move of closed pages that are not in the cache gives `EBUSY`. Changed pages that arrive in a read-only mapping leave by the slower copy.
+
+**Tests.** `NeverWider*` in `tests/programs/behaviour/never_wider_test.cpp`, and `test_an_early_mapping_stays_closed_while_it_grows`.
