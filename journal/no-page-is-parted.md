@@ -22,11 +22,12 @@ A memory call asks for that with `Arena::write_back`, while it holds writes. Tha
 | `MADV_FREE` | Keeps it, or discards it | Discards only after `write_back` |
 | `MADV_PAGEOUT`, and `mprotect` that takes writing away | Writes it back | That is `write_back` |
 | `mremap` of far memory, at each stage and on the way back | Moves it whole, or copies it | Copies only after `write_back`, unless every page at the stop is itself a copy |
-| `mremap` beside a child | The daemon gives the child a copy | Only the oldest process can have a holder, [but for a race](bugs/mremap-after-fork-loses-a-read.md) |
+| `mremap` beside a child, and `mprotect` that closes pages for good | The daemon gives the child a copy | Only the oldest process can have a holder, [but for a race](bugs/mremap-after-fork-loses-a-read.md) |
 | The growth of an early mapping | Writes to its first page to learn its protection, and copies all | Tested in place before either, by the evictor's own function, since the daemon knows no local page. If a child still shares one, the kernel moves the mapping |
 | `fork` | Shares it | As in Linux, and so not under `MADV_DONTFORK` or `MADV_WIPEONFORK` |
 | A new child | Drops clean pages, and withheld ones | They are its own references, and it has no holder yet |
 | `fork`, a robust mutex, a futex and `vmsplice` | Write to a page to make it dirty | Linux writes there too, or the page was clean |
+| `vmsplice` of a read-only page | Replaces it by a dirty copy | Only after `write_back` |
 | An extent that changes stripes | Empties it | It is not in use |
 
 The write to an early mapping's first page came before its test, and was found by making this list. It has no test of its own.

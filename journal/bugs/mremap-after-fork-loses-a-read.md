@@ -1,4 +1,4 @@
-# `mremap` beside a child parted a page from its holder
+# `mremap` beside a child parted a page from its holder (open for one race)
 
 **Found by** a model, while it fixed [the loss after a `fork`](held-page-leaves-after-a-fork.md), of which this was the rest.
 
@@ -28,11 +28,20 @@ They worked through kills of the host daemon, with `--commit touch` and three co
 | A memory cgroup, even of 128 MiB for 32 MiB and one child | Moved | `EBUSY` in 5 set-ups of 5, since it asked for all the room at once | Copies go 256 pages at a time, and wait for room |
 | A child forks during the call | Moved | `EBUSY` in 4 of 4 | The search is repeated |
 | A child's first thread has ended | Moved | `EBUSY` | Another of its threads is used |
-| A held page, a child, and another with the same address space, as after `vfork` | Not run | The page was lost: the read there copied the parent's own | `kcmp` tells such a child, and it is passed over |
+| A held page, a child, and another with the same address space, as after `vfork` | Not run | The page was lost: the read there copied the parent's own | Such a child maps the same channel, and is passed over |
 | Four stopped children share 32 MiB in a cgroup of 128 | Moved | Not run | `EBUSY`: their copies can neither fit nor leave |
-| A child has moved an early mapping, or cannot read it | Moved | `EBUSY` | `EBUSY` |
+| A child has moved an early mapping, or cannot read it | Moved | `EBUSY` | It grows, and stays local |
 
-**What is left,** by reading. Between the daemon's look at a child's page and its read, that child could write to the page, begin a direct read there, and fork. And with swap, local memory that a child has swapped out passes for unshared.
-Where the daemon may not call `kcmp`, a child with the same address space passes for any other.
+**Three more ways** were found by reading, and a later model tried them.
+
+| Way | Outcome |
+|---|---|
+| The daemon may not call `kcmp`, so a child with the same address space passes for any other | Reproduced on 0.7.0, and fixed. The daemon compares the line of `/proc/PID/maps` that names the channel, and no longer calls `kcmp` |
+| With swap, a page of an early mapping that is swapped out passes for unshared | Not reproduced. The evictor now maps such pages again before the daemon looks. One that either process has in swap at that look, and maps again before the test, would still pass |
+| Between the daemon's look at a child's page and its read, that child writes to the page, has the kernel hold it, and forks | Reproduced, with a tracer that keeps the daemon's thread waiting there. **Open** |
+
+In the last, the read gives the child a copy of its own new page, and the holder keeps the grandchild's. The look and the read cannot be one step. The daemon could hold the child's forks meanwhile,
+but a child that is not paged asks nobody, and a paged one would wait for a read that its relatives can keep waiting. Stopping the child would interrupt its calls. Neither was built.
 
 **Tests.** `test_mremap_moves_free_pages_and_parts_none_from_its_holder`, `test_a_mapping_grows_*` and `test_an_early_mapping_grows_beside_a_child_unless_it_is_held`, in `tests/programs/behaviour/test_held_pages_after_fork.py`.
+`test_rare_holders.py` has the case without `kcmp`, and the race, which is expected to fail.

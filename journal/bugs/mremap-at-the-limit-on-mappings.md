@@ -52,7 +52,10 @@ It checked every byte after each move, also with `--commit touch` and three copi
 
 - A move of several mappings that the kernel gives up halfway loses its destination, as in Linux. With `MREMAP_DONTUNMAP` any failure of such a move counts as that.
 - Taking back the addresses of a file that lay in far memory can need a mapping for each band. If a rival takes the last one just then, the program is stopped with a message, as in `munmap`.
-- A page that the daemon is mapping at that instant could land in the new mapping, if the program has registered that with a userfaultfd of its own.
+
+**A stale page.** A page that the daemon was loading could land in the new mapping, if the program had registered that with a userfaultfd of its own. A later model reproduced it on 0.7.0.
+The moment is long, since the kernel's `mremap` waits for the program to read its report. So a destination is now emptied first if the source has a userfaultfd, which an `UFFDIO_COPY` from a closed page shows.
+Such a move loses its destination if the kernel then refuses it, as it may in Linux. Every move of local over far memory pays one more call of the evictor's.
 
 **Tests.** `RefusedMremap.*` and `RefusedMmap.*`. Linux 6.12 was read, not run. In `tests/programs/behaviour/test_refused_layouts.py`, `test_a_move_that_runs_out_of_mappings_keeps_its_destination` failed before the second fix,
-and `test_no_order_for_far_pages_touches_what_has_replaced_them` guards its first and third steps.
+and `test_no_order_for_far_pages_touches_what_has_replaced_them` guards its first and third steps. The stale page's is in `test_rare_holders.py`.

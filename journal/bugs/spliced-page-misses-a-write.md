@@ -1,4 +1,4 @@
-# An unchanged page in a pipe missed a later write (open for the library alone, and read-only pages)
+# An unchanged page in a pipe missed a later write (open for the library alone)
 
 **Found by** a model, which tried a limit that the manual stated.
 
@@ -10,6 +10,9 @@ The program itself still read its latest write. Only one that counts on changing
 **Fix.** In a run, `vmsplice` is diverted or trapped. It first makes dirty as many pages as the pipe has slots, and keeps them until the call ends. From then on the ordinary test finds the pipe.
 So a page that is sent is written back once more, and nothing else pays. Under `--commit touch` that counts as a write.
 
+A read-only page cannot be written, so it is replaced by a dirty copy of itself, once a flush has shown that nothing holds it yet. That takes three calls to the daemon for each page, under the mutex of memory calls.
+Such a page then counts as pinned while it is in the pipe, like a writable one.
+
 | Instead | Why not |
 |---|---|
 | Test every unchanged page | It puts an `mbind` into every eviction, and gives programs that only read [the stalls](low-priority-job-stalls-a-reserved-service.md) that it gives writers |
@@ -18,8 +21,7 @@ So a page that is sent is written back once more, and nothing else pays. Under `
 
 **What is left.**
 
-- The library alone diverts no call and has no handler. Its filter could only refuse `vmsplice`, for all memory and for every program that it starts.
-- A page that is read-only when it is sent cannot be made dirty. It can miss a write that follows an `mprotect`.
+- The library alone diverts no call and has no handler. Its filter could only refuse `vmsplice`, for all memory and for every program that it starts. A trap would kill those programs, which inherit the filter without a handler.
 - A run that began under 0.6.1 keeps its filter, which lets an inline call pass.
 
-**Test.** `test_an_unchanged_page_in_a_pipe_takes_a_later_write_with_it` in `tests/programs/behaviour/test_held_pages.py`. 0.6.1 fails each case, and the read-only one is still expected to fail.
+**Tests.** `test_an_unchanged_page_in_a_pipe_takes_a_later_write_with_it` in `tests/programs/behaviour/test_held_pages.py`. 0.6.1 fails each case, and 0.7.0 the read-only one. The library's case, in `test_rare_holders.py` beside it, is expected to fail.

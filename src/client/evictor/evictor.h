@@ -51,6 +51,12 @@ class Evictor {
     return done.result;
   }
 
+  // Whether any serves that address. The kernel looks for one before it finds that the source is closed.
+  bool may_have_userfaultfd(uintptr_t address) {
+    uffdio_copy trial{.dst = address, .src = remover_.closed_page(), .len = kPageBytes};
+    return control(0, UFFDIO_COPY, trial) != -ENOENT;
+  }
+
   // As lseek's SEEK_DATA.
   long next_data_in_channel(long offset) {
     struct Seek {

@@ -110,9 +110,9 @@ MaybeFailure PageRemover::open(uintptr_t arena_address, Userfaults& userfaults, 
   if (auto failure = userfaults.tie(own_filters)) return failure;
   // This is last, as the thread can do without it.
   own_memory_ = open_in(AT_FDCWD, "/proc/thread-self/mem");
-  // A kernel may be set to refuse that. The page after a part of the staging area is never opened.
+  // A kernel may be set to refuse that.
   char byte = 0;
-  reads_closed_pages_ = read_closed(&byte, staged_at(channel::kOrderPages), 1) == 1;
+  reads_closed_pages_ = read_closed(&byte, closed_page(), 1) == 1;
   return std::nullopt;
 }
 

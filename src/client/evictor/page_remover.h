@@ -45,6 +45,8 @@ class PageRemover {
   }
   [[nodiscard]] long own_pidfd() const { return own_pidfd_; }
   [[nodiscard]] uintptr_t staged_at(size_t index) const { return staging_ + (index * kPageBytes); }
+  // The page after a part of the staging area is never opened.
+  [[nodiscard]] uintptr_t closed_page() const { return staged_at(channel::kOrderPages); }
   [[nodiscard]] static size_t block_of(uint32_t evictor) {
     return ((evictor + 1) * kPlacesEach) - channel::kBlockPages;
   }

@@ -404,6 +404,28 @@ TEST_F(PageRemoverTest, APageThatIsUnmappedDuringTheTestCountsAsHeld) {
   }
 }
 
+// It needs swap, so test_rare_holders.py runs it in a guest. Reclaim unmaps the page after the first read,
+// and another thread maps it again before the second.
+TEST_F(PageRemoverTest, DISABLED_AHeldPageThatIsSwappedOutAndInDuringTheTestCountsAsHeld) {
+  const Fd reader = hold_in_pipe(0);
+  const auto touch = [&] { std::ignore = char{*static_cast<volatile char*>(page(0))}; };
+  std::atomic<int> reads = 0;
+  const std::jthread other([&] {
+    reads.wait(0);
+    reads.wait(1);
+    touch();
+    reads = 3;
+  });
+  const auto read = [&] {
+    if (++reads == 1) return touch(), madvise(page(0), kPageBytes, MADV_PAGEOUT) == 0;
+    reads.notify_one();
+    while (reads != 3) continue;
+    return touch(), true;
+  };
+  reads.notify_one();  // So that its first call takes no fault later.
+  EXPECT_TRUE(may_be_held(reinterpret_cast<uintptr_t>(page(0)), kPageBytes, read)) << "it passed for free";
+}
+
 TEST_F(PageRemoverTest, LeavesNoDroppedPageThereUncounted) {
   report_removals();
   move_to_staging(2);

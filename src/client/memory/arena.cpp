@@ -208,6 +208,13 @@ void Arena::cede(PageRange pages) {
   regions_.assign(pages, {Usage::Kind::foreign});
 }
 
+void Arena::shield_from_loads(uintptr_t mapping, PageRange pages) {
+  if (!host_.evictor.may_have_userfaultfd(mapping)) return;
+  regions_.for_each(pages, [&](const Region& region) {
+    if (!region.usage.is_foreign()) clear(region.pages);
+  });
+}
+
 farfence_error Arena::protect(PageRange pages, int protection) {
   const bool accessible = protection != PROT_NONE;
   const bool writable = (protection & PROT_WRITE) != 0;
@@ -254,7 +261,10 @@ void Arena::prepare_for_no_writing(PageRange pages, int protection) {
     mark_writable(pages, false);
     if (!may_be_dirty(channel, pages) || (!closes_shared && may_stay_dirty()) || write_back(pages)) return;
   }
-  if (can_leave) return;
+  if (can_leave || !regions_.any_of(pages, [&](const Region& region) { return may_leave_dirty(region); }))
+    return;
+  // This is their last chance, and none leaves while a child maps it.
+  std::ignore = unshare(address_of(pages.first), bytes_of(pages.count));
   regions_.for_each(pages, [&](const Region& region) {
     if ((region.usage.protection & PROT_READ) != 0 && may_leave_dirty(region))
       write_back_under(region, region.usage.protection & ~PROT_WRITE);
@@ -446,6 +456,19 @@ void Arena::fill(PageRange pages, uintptr_t local_contents) {
   host_.call(channel::Call::take_in, pages);
 }
 
+// The page is replaced by a copy, so the flush must show that nothing holds it.
+void Arena::rewrite_read_only(Page page) {
+  alignas(kPageBytes) static constinit std::array<std::byte, kPageBytes> contents{};
+  const PageRange one{page, 1};
+  if (!is_readable(page) || is_writable(regions_.at(page).usage) || !write_back(one) ||
+      take_room(one) != FARFENCE_OK || on_pages(SYS_madvise, one, MADV_POPULATE_READ) < 0)
+    return;
+  std::memcpy(contents.data(), reinterpret_cast<void*>(address_of(page)), kPageBytes);
+  const Hold hold = hold_access(one);
+  clear(one);
+  fill(one, reinterpret_cast<uintptr_t>(contents.data()));
+}
+
 bool Arena::may_lock(uint32_t count) const {
   uint32_t locked = count;
   regions_.for_each(kWholeArena,
@@ -481,7 +504,7 @@ void Arena::recount_locks() const {
   if (has_locked_) std::ignore = may_lock(0);
 }
 
-void Arena::set_flag(PageRange pages, bool Usage::*flag, bool value) {
+void Arena::set_flag(PageRange pages, bool Usage::* flag, bool value) {
   regions_.for_each(pages, [&](Region region) {
     if (!region.usage.is_far()) return;
     region.usage.*flag = value;

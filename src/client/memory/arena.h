@@ -87,6 +87,9 @@ class Arena {
     if (replace_them()) cede(pages);
     Evictor::stop_sparing();
   }
+  // Before such a mapping comes from this address, under a hold. A page that the daemon has begun to load
+  // would land in it if the program has its own userfaultfd there. Then the pages are emptied at once.
+  void shield_from_loads(uintptr_t mapping, PageRange pages);
   // Whether the process's limits let the foreign ones among the pages become far. With PROT_NONE, those for
   // which they do are replaced at once.
   [[nodiscard]] bool prepare_to_take_back(PageRange pages, int protection) const;
@@ -155,13 +158,15 @@ class Arena {
   // Moves as many of the first pages as will go without copying, and returns how many.
   uint32_t move(PageRange from, Page to);
   void fill(PageRange pages, uintptr_t local_contents);
+  // Makes a read-only page dirty, as a write would a writable one, so that it is tested before it leaves.
+  void rewrite_read_only(Page page);
   // Asks the daemon whether the run has room for so many beside the pages that are locked already.
   [[nodiscard]] bool may_lock(uint32_t count) const;
   // The same for RLIMIT_MEMLOCK.
   [[nodiscard]] bool kernel_would_lock(uint32_t count) const;
   // Before the kernel locks pages, and after it has unlocked them.
   void set_locked(PageRange pages, bool locked);
-  void set_flag(PageRange pages, bool Usage::*flag, bool value);
+  void set_flag(PageRange pages, bool Usage::* flag, bool value);
 
   long set_inherited(bool inherited);
   // In a child of fork, once its evictor has started.

@@ -171,6 +171,7 @@ long MemoryCalls::move_local_mapping(const Span& from, const Span& to, int flags
 
   long result = 0;
   bool has_changed = false;
+  arena_.shield_from_loads(from.address, to.inside);
   arena_.cede_if(to.inside, [&] {
     result = move();
     return has_changed = result >= 0 || fails_unseen || !is_all_mapped(from.address, kept) ||

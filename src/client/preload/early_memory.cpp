@@ -34,9 +34,8 @@ bool maps_what_could_be_far(const SystemCall& call) {
 // It is for the evictor to run, since the program's own filter may forbid these calls.
 struct HolderTest {
   void operator()() {
-    held = may_be_held(address, bytes, [&] {
-      return are_readable({reinterpret_cast<const uint8_t*>(address), bytes});
-    });
+    held = may_be_held(address, bytes,
+                       [&] { return are_readable({reinterpret_cast<const uint8_t*>(address), bytes}); });
     end_migration(address, bytes);
   }
 
@@ -252,9 +251,8 @@ std::optional<long> EarlyMemory::follow(Attachment& attachment, const SystemCall
 
 const EarlyMemory::Mapping* EarlyMemory::mapping_at(uintptr_t address) const {
   const auto known = mappings();
-  const auto found = std::ranges::find_if(known, [&](const Mapping& each) {
-    return each.overlaps({address, 1});
-  });
+  const auto found =
+      std::ranges::find_if(known, [&](const Mapping& each) { return each.overlaps({address, 1}); });
   return found != known.end() ? &*found : nullptr;
 }
 

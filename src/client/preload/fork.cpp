@@ -303,7 +303,7 @@ void undo_libcs_block_of_requests_to_end() {
 }  // namespace
 
 std::optional<Message> why_socket_is_hidden(const char* socket) {
-  struct stat unused {};
+  struct stat unused{};
   const long result = sys(SYS_newfstatat, AT_FDCWD, socket, &unused, 0);
   if (result != -ENOENT && result != -ENOTDIR && result != -EACCES)
     return std::nullopt;  // No other error proves it.

@@ -1,4 +1,4 @@
-"""mremap of memory that the program may not read: beside a child, without /proc/PID/mem, and from before paging."""
+"""Memory that the program may not read: beside a child, without /proc/PID/mem, and from before paging."""
 
 import os
 
@@ -48,6 +48,27 @@ def test_they_move_in_a_process_that_cannot_read_itself(cluster):
     steps = "os.setuid(65534)\nif os.fork(): os._exit(os.wait()[1] != 0)\nprotect(0)"
     answer = cluster.run(python(MOVER.format(steps=steps)), limit="16M", attach="at-once").stdout
     assert answer == "moved\n", answer
+
+
+# A worker that cannot read itself closes a table that its helper shares. Prints the table's pages that never leave.
+WORKER = """
+os.setuid(65534)
+if os.fork():
+    os._exit(os.wait()[1] != 0)
+size = 1 << 20
+block, start = map_far(size, 7)
+helper = fork_stopped()
+assert libc.mprotect(ctypes.c_void_p(start), size, 0) == 0
+end(helper)
+press()
+print(count_mapped(start, size))
+assert libc.mprotect(ctypes.c_void_p(start), size, mmap.PROT_READ) == 0
+assert block[:] == bytes([7]) * size
+"""
+
+
+def test_they_leave_such_a_process_though_a_child_shared_them(cluster):
+    assert cluster.run(python(WORKER), limit="16M", attach="at-once").stdout == "0\n"
 
 
 # Prints how often another thread could read the mapping while it grew, and whether it kept its contents.

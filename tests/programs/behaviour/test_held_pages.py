@@ -189,8 +189,7 @@ print("new" if os.read(reader, size) == b"n" * size else "old")
 
 
 @pytest.mark.parametrize("splice", [
-    "libc.vmsplice", "(lambda *arguments: libc.syscall(278, *arguments))", "inline",
-    pytest.param("read_only", marks=pytest.mark.known_bug("spliced-page-misses-a-write", shows="has the old contents"))
+    "libc.vmsplice", "(lambda *arguments: libc.syscall(278, *arguments))", "inline", "read_only"
 ], ids=["through libc", "by its number", "inline", "read-only"])
 def test_an_unchanged_page_in_a_pipe_takes_a_later_write_with_it(cluster, splice):
     argv = [sys.executable, "-c", LATE_WRITER.format(splice=splice)]

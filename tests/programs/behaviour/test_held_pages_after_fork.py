@@ -235,6 +235,24 @@ def test_a_mapping_grows_beside_a_child_in_a_cgroup_that_cannot_hold_it_twice(ma
         assert cgroup.kills() == 0
 
 
+BESIDE_STOPPED = """
+size = 32 << 20
+block, start = map_far(size, 7)
+children = [fork_stopped() for _child in range(4)]
+libc.mremap.restype = ctypes.c_long
+print("refused" if libc.mremap(ctypes.c_void_p(start), size, 2 * size, 1) == -1 else "grown", flush=True)
+os._exit(0)
+"""
+
+
+@pytest.mark.known_bug("mremap-beside-a-child-is-refused", shows="refused", depends_on_timing=True)
+def test_a_mapping_grows_beside_stopped_children_in_a_full_cgroup(make_cluster):
+    cluster = make_cluster(cache="256M", donor_size="2G")
+    with made_or_skipped(MemoryCgroup, 128) as cgroup:
+        answer = execute(cluster.prefix(attach="at-once") + python(BESIDE_STOPPED), preexec_fn=cgroup.enter).stdout
+    assert answer == "grown\n", answer
+
+
 # The mapping is made while the process is small. Half of it has only been read.
 EARLY_MOVER = """
 #define _GNU_SOURCE
