@@ -50,10 +50,10 @@ def test_a_child_that_forks_just_as_it_is_given_a_copy(cluster):
     daemon = cluster.pid("host0")
     tracer = cluster.spawn(["strace", "-qqf", "-o", os.devnull, "-etrace=process_vm_readv",
                             "-einject=process_vm_readv:delay_enter=600s", "-p", daemon])
-    wait_until(lambda: all(f"TracerPid:\t{tracer.pid}" in status for status in of_each_thread(daemon, "status").values()),
-               what="the tracer")
+    traced, reading = f"TracerPid:\t{tracer.pid}", f"{PROCESS_VM_READV} "
+    wait_until(lambda: all(traced in text for text in of_each_thread(daemon, "status").values()), what="the tracer")
     program = cluster.start(python(FORKING_CHILD), limit="32M", attach="at-once")
-    wait_until(lambda: any(call.startswith(f"{PROCESS_VM_READV} ") for call in of_each_thread(daemon, "syscall").values()),
+    wait_until(lambda: any(call.startswith(reading) for call in of_each_thread(daemon, "syscall").values()),
                what="the daemon's read")
     print(file=program.stdin, flush=True)
     assert program.stdout.readline() == "forked\n"
@@ -82,17 +82,18 @@ LIBRARY_SPLICER = """
 enum { PAGE = 4096, PAGES = 4096 };
 static volatile char* far;
 static void press(void) {
-  for (int i = 0; i < 3 * PAGES; ++i) far[(1 + random() % (PAGES - 1)) * PAGE];
+  for (int i = 0; i < PAGES; ++i) far[random() % (PAGES / 2) * PAGE];
 }
 int main(void) {
   int ends[2];
   if (farfence_attach(&(farfence_options){.limit_bytes = 2 << 20}) || farfence_allocate(PAGES * PAGE, (void**)&far))
     return 2;
   memset((char*)far, 'o', PAGES * PAGE);
-  press();
-  if (pipe(ends) || vmsplice(ends[1], &(struct iovec){(char*)far, 1}, 1, 0) != 1) return 2;
-  press();
-  *far = 'n';
+  char* page = (char*)far + PAGES / 4 * 3 * PAGE;
+  while (farfence_is_resident(page)) press();
+  if (pipe(ends) || vmsplice(ends[1], &(struct iovec){page, 1}, 1, 0) != 1) return 2;
+  for (int round = 0; round < 10 && farfence_is_resident(page); ++round) press();
+  *page = 'n';
   char seen = 0;
   puts(read(ends[0], &seen, 1) == 1 && seen == 'n' ? "new" : "old");
 }"""
