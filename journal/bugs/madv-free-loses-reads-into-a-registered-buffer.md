@@ -15,5 +15,11 @@
 | Keep everything | Freed memory would be sent to donors, and would give no room back under `--commit touch` |
 
 **Cost.** Short ranges that were changed count as data, and are written back if they must leave. A longer one pays a test for each extent with changed pages, and some of those are sent before they are discarded. Like `mprotect`, it then waits if donors take no writes.
+These are milliseconds under `--limit 48M`, in three runs each in turn, on 22 cores with a load of 100:
+
+| | 0.7.0 | Now |
+|---|--:|--:|
+| One call on 16 MiB that were just written | 2-6 | 75-92 |
+| Writing and freeing 128 MiB by 64 KiB, twice | 341-470 | 694-846 |
 
 **Tests.** `Holder.ARegisteredBufferOutlastsMadvFree`, `Holder.MadvFreeOfALongRangeDiscardsTheRest` and `test_calls_beside_direct_reads.py`.

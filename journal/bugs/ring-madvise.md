@@ -59,6 +59,8 @@ A third attempt, by another model, was free to change the formats. It used probe
 | Restrictions for the task, with the arguments that the source of 7.0 asks for | `EINVAL` again. By that source a task can have only one set, which its children inherit, and earlier rings and threads have none |
 | Have the daemon raise the process's `RLIMIT_MEMLOCK`, for a lock on fault | Not tried, since this machine forbids raising it. The program could then lock any other memory too |
 
+A fourth look found no means that those had missed. The raised limit is still untried, for the same reason.
+
 Under `farfence run --heap local` the operation fails with `EACCES`.
 
 **Tests.** `test_with_the_library_alone_a_discard_by_ring_gives_no_old_contents`. It demands the kill and its message. One that demanded an error went when this became a limit: it had never passed, and as an expected failure it held only that same kill. `test_nor_does_a_discard_whose_report_the_daemon_has_read_as_it_dies` holds the daemon with a tracer. `test_nor_does_a_guard_region_by_ring` is expected to fail.
