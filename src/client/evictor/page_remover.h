@@ -39,8 +39,14 @@ class PageRemover {
   Pauses& pauses() { return pauses_; }
   // Whether a dirty page can leave that the program has made inaccessible.
   [[nodiscard]] bool reads_closed_pages() const { return reads_closed_pages_; }
+  // If so. It stops at a page that is not mapped, and returns the bytes read or a negative errno.
+  [[nodiscard]] long read_closed(void* to, uintptr_t from, size_t bytes) const {
+    return sys(SYS_pread64, own_memory_, to, bytes, from);
+  }
   [[nodiscard]] long own_pidfd() const { return own_pidfd_; }
   [[nodiscard]] uintptr_t staged_at(size_t index) const { return staging_ + (index * kPageBytes); }
+  // The page after a part of the staging area is never opened.
+  [[nodiscard]] uintptr_t closed_page() const { return staged_at(channel::kOrderPages); }
   [[nodiscard]] static size_t block_of(uint32_t evictor) {
     return ((evictor + 1) * kPlacesEach) - channel::kBlockPages;
   }
@@ -90,6 +96,7 @@ class PageRemover {
   [[nodiscard]] size_t first_place_for(const channel::Channel& channel, Orders orders, uint32_t evictor);
   void offer_core(const channel::Channel& channel, uint32_t evictor);
   size_t take_steps(channel::Channel& channel, Orders orders, uint32_t evictor, size_t first, Drops& drops);
+  void list_drop(channel::Removals& removals, PageRange pages, Pages ordered, uint32_t evictor, Drops& drops);
   [[nodiscard]] static bool is_block(size_t first_place) { return first_place % kPlacesEach != 0; }
   void discard(channel::Channel& channel, PageRange pages);
   void migrate_in_place(const channel::Channel& channel, const channel::Order& order) const;

@@ -171,6 +171,7 @@ long MemoryCalls::move_local_mapping(const Span& from, const Span& to, int flags
 
   long result = 0;
   bool has_changed = false;
+  arena_.shield_from_loads(from.address, to.inside);
   arena_.cede_if(to.inside, [&] {
     result = move();
     return has_changed = result >= 0 || fails_unseen || !is_all_mapped(from.address, kept) ||
@@ -236,8 +237,11 @@ long MemoryCalls::madvise(uintptr_t address, size_t bytes, int advice) {
 
 long MemoryCalls::advise_far(const Region& region, int advice) {
   switch (advice) {
-    case MADV_DONTNEED:
     case MADV_FREE:
+      if (region.usage.locked) return -EINVAL;
+      if (region.usage.backed) arena_.discard_unheld(region.pages);
+      return 0;
+    case MADV_DONTNEED:
       if (region.usage.locked) return -EINVAL;
       [[fallthrough]];
     case MADV_DONTNEED_LOCKED:
