@@ -47,6 +47,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "A host has too little cache for all its reservations"}
+      - alert: FarfenceNoSuccessor
+        expr: farfence_problem{code="NO_SUCCESSOR"}
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "A host has nothing to replace its daemon with"}
       - alert: FarfenceRoomUnreserved
         expr: farfence_problem{code="ROOM_UNRESERVED"}
         for: 1m

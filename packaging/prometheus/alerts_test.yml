@@ -54,6 +54,7 @@ tests:
       - {series: 'farfence_problem{code="LONG_WAIT"}', values: 1+0x10}
       - {series: 'farfence_problem{code="DONOR_AILING"}', values: 1+0x10}
       - {series: 'farfence_problem{code="RESERVATION_SHORT"}', values: 1+0x10}
+      - {series: 'farfence_problem{code="NO_SUCCESSOR"}', values: 1+0x10}
       - {series: 'farfence_problem{code="ROOM_LOW"}', values: 1+0x10}
       - {series: 'farfence_problem{code="ROOM_UNRESERVED"}', values: 1+0x10}
       - {series: 'farfence_problem{code="TOO_FEW_DONORS"}', values: 1+0x10}
@@ -65,5 +66,5 @@ tests:
       - {series: 'farfence_partition_quota_bytes{host="h",partition="p"}', values: 7+0x10}
       - {series: 'farfence_partition_reserved_bytes{host="h",partition="p"}', values: 8+0x10}
     promql_expr_test:
-      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 10m, exp_samples: [{labels: '{}', value: 16}]}
+      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 10m, exp_samples: [{labels: '{}', value: 17}]}
       - {expr: 'count(ALERTS{alertstate="firing",alertname="FarfenceHostCutOff"})', eval_time: 10m, exp_samples: [{labels: '{}', value: 2}]}

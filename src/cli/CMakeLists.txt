@@ -25,6 +25,7 @@ add_library(farfence_operator STATIC
   settings/run_options.cpp
   settings/settings.cpp
   supervisor/hang_watch.cpp
+  supervisor/supervision.cpp
   terminal.cpp)
 target_link_libraries(farfence_operator
   PUBLIC farfence_admin farfence_room absl::strings PkgConfig::prometheus
@@ -34,7 +35,7 @@ farfence_unit_test(cli_test
   SOURCES commands/explain_sizes.cpp commands/explain_sizes_test.cpp
           commands/explain_waits.cpp commands/explain_waits_test.cpp
           fleet/canvass_test.cpp fleet/health_test.cpp fleet/named_runs_test.cpp fleet/unknowns_test.cpp
-          supervisor/hang_watch_test.cpp terminal_test.cpp
+          supervisor/hang_watch_test.cpp supervisor/supervision_test.cpp terminal_test.cpp
   LIBRARIES farfence_operator)
 
 add_executable(farfence_cli
@@ -57,6 +58,8 @@ add_executable(farfence_cli
   commands/trust.cpp
   commands/up_down.cpp
   main.cpp
+  supervisor/legacy.cpp
+  supervisor/plan.cpp
   supervisor/post.cpp
   supervisor/supervisor.cpp
   web_page.cpp)

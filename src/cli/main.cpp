@@ -106,7 +106,7 @@ Result<> gather(const CLI::App& parser, const Command& command, Invocation& invo
     }
   }
   const Settings flags = invocation.given;
-  const auto file = configured(command, flags);
+  const auto file = command.reads_file_itself ? Settings() : configured(command, flags);
   FARFENCE_TRY(file);
   const auto complete = [command, flags](const Settings& written) {
     Settings settings = flags;

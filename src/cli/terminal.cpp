@@ -6,10 +6,13 @@
 
 #include <algorithm>
 
+#include "base/side_thread.h"
 #include "base/units.h"
 
 namespace farfence::cli {
 namespace {
+
+bool waits_to_complain = true;
 
 bool is_continuation(char byte) { return (byte & 0xc0) == 0x80; }
 
@@ -39,7 +42,13 @@ void say(std::string_view line) {
   std::fflush(stdout);
 }
 
-void complain(std::string_view line) { fmt::print(stderr, "farfence: {}\n", printable(line)); }
+void complain(std::string_view line) {
+  const std::string text = fmt::format("farfence: {}\n", printable(line));
+  if (waits_to_complain) return fmt::print(stderr, "{}", text);
+  SideThread([text] { std::ignore = write(STDERR_FILENO, text.data(), text.size()); }).await_end(100ms);
+}
+
+void complain_without_waiting() { waits_to_complain = false; }
 
 void print_json(const Json& json) {
   fmt::print("{}\n", json.dump(2, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace));

@@ -17,6 +17,8 @@ std::string printable(std::string_view text);
 
 void say(std::string_view line);       // To standard output.
 void complain(std::string_view line);  // To standard error, after the program's name.
+// For a daemon, which must not wait for a log that is stuck. Its complaints may then come late, or never.
+void complain_without_waiting();
 void print_json(const Json& json);
 
 // Of standard output. Empty if it is no terminal.

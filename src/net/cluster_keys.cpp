@@ -13,25 +13,28 @@ namespace farfence::net {
 
 struct ClusterKeys::Shared {
   std::filesystem::path file;
-  bool can_reread = false;           // A pipe gives its key only once.
+  bool can_reread = false;
   std::filesystem::path donor_file;  // Empty unless this is a donor.
   std::filesystem::path admission_file;
   Key handshake_key{};
   std::mutex rereading;  // So that no earlier reading replaces a later one. No handshake waits for it.
   std::mutex mutex;
   std::vector<std::shared_ptr<ClusterKey>> keys;
+  ClusterKeyFile contents;
+  std::function<void(const ClusterKeyFile&)> listener;
 };
 
 ClusterKeys::ClusterKeys(const Key& only) : shared_(std::make_shared<Shared>()) { replace({{only}}); }
 
+ClusterKeys::ClusterKeys(const std::filesystem::path& file, const ClusterKeyFile& contents, bool can_reread)
+    : shared_(std::make_shared<Shared>(file, can_reread)) {
+  replace(contents);
+}
+
 Result<ClusterKeys> ClusterKeys::read(const std::filesystem::path& file) {
   return ClusterKeyFile::read(file).map([&](const ClusterKeyFile& found) {
-    ClusterKeys keys;
-    keys.replace(found);
     std::error_code gone;
-    keys.shared_->file = file;
-    keys.shared_->can_reread = std::filesystem::is_regular_file(file, gone);
-    return keys;
+    return ClusterKeys(file, found, std::filesystem::is_regular_file(file, gone));
   });
 }
 
@@ -40,8 +43,7 @@ Result<> ClusterKeys::add_donor_key(const std::filesystem::path& file, const Key
   shared_->donor_file = file;
   shared_->admission_file = admission_file;
   shared_->handshake_key = public_key_of(identity_key);
-  ClusterKeyFile present{.trust = trust()};
-  for (const HeldKey& one : held()) present.keys.push_back(one->key);
+  const ClusterKeyFile present = contents();
   return read_credential(present.trust).map([&](const Credential& own) { replace(present, own); });
 }
 
@@ -70,6 +72,13 @@ std::optional<Credential> ClusterKeys::admit_self(const Trust& trust) const {
 
 const std::filesystem::path& ClusterKeys::file() const { return shared_->file; }
 
+bool ClusterKeys::can_reread() const { return shared_->can_reread; }
+
+ClusterKeyFile ClusterKeys::contents() const {
+  const std::scoped_lock lock(shared_->mutex);
+  return shared_->contents;
+}
+
 std::vector<HeldKey> ClusterKeys::held() const {
   const std::scoped_lock lock(shared_->mutex);
   return {shared_->keys.begin(), shared_->keys.end()};
@@ -83,6 +92,9 @@ std::vector<std::string> ClusterKeys::fingerprints() const {
 
 void ClusterKeys::replace(const ClusterKeyFile& file, const Credential& credential) const {
   const std::scoped_lock lock(shared_->mutex);
+  const bool is_new = file.keys != shared_->contents.keys || file.trust != shared_->contents.trust;
+  if (is_new && shared_->listener) shared_->listener(file);
+  shared_->contents = file;
   auto earlier = std::exchange(shared_->keys, {});
   for (const Key& key : file.keys) {
     const auto kept = std::ranges::find_if(earlier, [&](const auto& one) {
@@ -92,6 +104,11 @@ void ClusterKeys::replace(const ClusterKeyFile& file, const Credential& credenti
         kept != earlier.end() ? *kept : std::make_shared<ClusterKey>(key, file.trust, credential));
   }
   for (const auto& one : earlier) one->removed = std::ranges::count(shared_->keys, one) == 0;
+}
+
+void ClusterKeys::report_changes_to(std::function<void(const ClusterKeyFile&)> listener) const {
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->listener = std::move(listener);
 }
 
 Result<> ClusterKeys::reread() const {

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -31,6 +32,8 @@ using HeldKey = std::shared_ptr<const ClusterKey>;
 class ClusterKeys {
  public:
   ClusterKeys(const Key& only = {});
+  // As if they had been read from that file. A pipe gives its keys only once.
+  ClusterKeys(const std::filesystem::path& file, const ClusterKeyFile& contents, bool can_reread);
   static Result<ClusterKeys> read(const std::filesystem::path& file);
   // For a donor, before it shares these keys. From now on its handshakes show that the key in that file
   // vouches for `identity_key`. A fleet that takes any donor needs no such file.
@@ -39,11 +42,15 @@ class ClusterKeys {
                          const std::filesystem::path& admission_file = {}) const;
 
   [[nodiscard]] const std::filesystem::path& file() const;
+  [[nodiscard]] bool can_reread() const;
+  [[nodiscard]] ClusterKeyFile contents() const;
   // The preferred one first.
   [[nodiscard]] std::vector<HeldKey> held() const;
   [[nodiscard]] std::vector<std::string> fingerprints() const;
   [[nodiscard]] Trust trust() const { return held().front()->trust; }
   void replace(const ClusterKeyFile& file, const Credential& credential = {}) const;
+  // `listener` learns of each change before that has any effect. It must not block, or use these keys.
+  void report_changes_to(std::function<void(const ClusterKeyFile&)> listener) const;
 
   // Takes what the files have now. One that cannot be read, or is broken, changes nothing. Nor does one that
   // would end the checking of donors, or have this donor shut out.

@@ -20,6 +20,7 @@ Result<std::vector<Address>> SeedName::resolve() {
     if (!std::ranges::all_of(*found, is_foreign)) std::erase_if(*found, is_foreign);
   }
   const std::vector<Address> earlier = std::exchange(addresses, *found);
+  if (on_change && addresses != earlier) on_change(addresses);
   std::erase_if(*found, [&](Address address) { return std::ranges::count(earlier, address) != 0; });
   return found;
 }

@@ -18,6 +18,7 @@ struct SeedName {
   // of a loss. So a name that has addresses of this one's family stands for no others.
   std::optional<Ip> called_from;
   std::vector<Address> addresses;  // What it last resolved to.
+  std::function<void(const std::vector<Address>&)> on_change;
 
   // Returns the addresses that it did not have before. May block.
   Result<std::vector<Address>> resolve();

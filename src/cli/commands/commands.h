@@ -32,6 +32,7 @@ struct Command {
   std::function<Result<int>(const Invocation&)> run;
   bool takes_program = false;       // Everything from the first operand on.
   std::string_view section = name;  // Of the configuration file.
+  bool reads_file_itself = false;   // It gets only the flags, and `Settings::read_again`.
 };
 
 inline constexpr Option kConfigOption{"config", Type::path,

@@ -12,7 +12,7 @@
 #include "cli/commands/start_checks.h"
 #include "cli/settings/daemon_settings.h"
 #include "cli/supervisor/hang_watch.h"
-#include "cli/supervisor/post.h"
+#include "cli/supervisor/plan.h"
 #include "cli/supervisor/supervisor.h"
 #include "cli/terminal.h"
 #include "crypto/key_file.h"
@@ -35,16 +35,32 @@ std::jthread keep_watchdog_quiet() {
 }
 
 // The thread takes no signal, which is for the one that waits for it.
-std::jthread keep_reporting(const Post& post) {
+std::jthread on_the_side(Duration gap, std::function<void()> work) {
   sigset_t all;
   sigset_t before;
   sigfillset(&all);
   pthread_sigmask(SIG_BLOCK, &all, &before);
-  std::jthread reporter = net::every(2 * HangWatch::kLookEvery, [&post](const std::stop_token&) {
+  std::jthread thread = net::every(gap, [work = std::move(work)](const std::stop_token&) { work(); });
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  return thread;
+}
+
+std::jthread keep_reporting(const Post& post) {
+  VitalStep::begin_watching();
+  set_precedence(Precedence::serves_waiters_soon);
+  return on_the_side(2 * HangWatch::kLookEvery, [&post] {
     post.shared().well_at = VitalStep::earliest_before(clock_now() - VitalStep::kLongestSleep);
   });
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
-  return reporter;
+}
+
+std::jthread keep_refusing_reloads() {
+  return on_the_side(1s, [] {
+    sigset_t reload;
+    sigemptyset(&reload);
+    sigaddset(&reload, SIGUSR2);
+    if (constexpr timespec kNoWait{}; sigtimedwait(&reload, nullptr, &kNoWait) > 0)
+      complain("the daemon is not replaced, since it runs with no successor; restart it instead");
+  });
 }
 
 // Its last word, and the end of the thread that writes the log, would wait for as long as the log is stuck.
@@ -65,13 +81,13 @@ void become_daemon() {
 
 // Has `use` take the options of a daemon that could start, and returns an exit status.
 template <auto options_from>
-Result<int> with_checked_options(const Settings& settings, const auto& use) {
+Result<int> with_checked_options(const Settings& settings, const auto& prepare, const auto& use) {
   // A unit stays down after kExitUsage. But a name server, a mount or a key may be there at the next try.
   const int unfit_machine = settings.flag("check-config") ? kExitUsage : kExitFailure;
   if (const auto listen = settings.resolve("listen"); !listen) return stop(unfit_machine, listen.error());
   auto options = options_from(settings);
   if (!options) return stop(kExitUsage, options.error());
-  if (const Result<> fit = prepare_start(settings, *options); !fit) return stop(unfit_machine, fit.error());
+  if (const Result<> fit = prepare(*options); !fit) return stop(unfit_machine, fit.error());
   FARFENCE_TRY(use(*options));
   return 0;
 }
@@ -95,7 +111,8 @@ Result<> serve_until_stopped(const auto& options, const std::function<void()>& o
 template <auto options_from, auto serve>
 Result<int> be_daemon(const Invocation& call) {
   become_daemon();
-  return with_checked_options<options_from>(call.settings, [&](const auto& options) -> Result<> {
+  const auto prepare = [&](auto& options) { return prepare_start(call.settings, options); };
+  return with_checked_options<options_from>(call.settings, prepare, [&](const auto& options) -> Result<> {
     if (call.settings.flag("check-config")) {
       say("The settings are valid.");
       return {};
@@ -110,48 +127,38 @@ Result<int> be_daemon(const Invocation& call) {
   });
 }
 
-// As a restart would, a takeover goes by the file as it is now, unless that has been spoilt.
-std::optional<Settings> if_edited(const Settings& settings) {
-  auto fresh = settings.read_again();
-  const auto is_same = [&](const Option& option) {
-    return fresh->texts(option.name) == settings.texts(option.name);
+Result<> serve_at(const Post& post, Plan& plan) {
+  const auto note_serving = plan.bequeath(post);
+  plan.options.successor = [&post]() -> std::string_view {
+    constexpr std::array kWords{"unknown", "ready", "starting", "missing"};
+    const auto cover = static_cast<size_t>(post.shared().cover.load());
+    return kWords[cover < kWords.size() ? cover : 0];
   };
-  if (fresh && std::ranges::all_of(daemon_options(host_options()), is_same)) return std::nullopt;
-  if (const auto options = fresh.and_then(host_from); !options) {
-    complain(fmt::format("keeping the settings as they were: {}", options.error()));
-    return std::nullopt;
-  }
-  fresh->read_again = settings.read_again;
-  return *fresh;
-}
-
-Result<> serve_at(const Post& post, const host::HostOptions& options) {
-  VitalStep::begin_watching();
-  set_precedence(Precedence::serves_waiters_soon);
-  const std::jthread reporter = keep_reporting(post);
-  return serve_until_stopped<host::run_host>(options, [&] { post.report_serving(); });
-}
-
-// A successor makes the checks of a start beforehand. That shows that it could take over, and saves it time.
-Result<int> be_supervised_host(const Settings& settings, const Post& post) {
-  const auto start_afresh = [&](const Settings& latest) {
-    return with_checked_options<host_from>(latest, std::bind_front(serve_at, std::cref(post)));
-  };
-  if (post.try_turn()) return start_afresh(settings);
-  host::HostOptions options;
-  auto status = with_checked_options<host_from>(settings, [&](const host::HostOptions& checked) {
-    return host::prepare_to_succeed(options = checked);
+  return serve_until_stopped<host::run_host>(plan.options, [&] {
+    note_serving();
+    post.report_serving();
   });
-  if (status != 0) return status;
-  const bool has_stood_by = !post.try_turn();
-  if (has_stood_by) post.await_turn();
-  const std::optional<Settings> edited = if_edited(settings);
-  if (edited || !has_stood_by) {
-    options = {};
-    return start_afresh(edited.value_or(settings));
-  }
-  FARFENCE_TRY(prepare_takeover(settings, options));
-  return serve_at(post, options).map([] { return 0; });
+}
+
+Result<int> be_first_daemon(const Settings& settings, const Post& post) {
+  FARFENCE_CHECK(post.try_turn());
+  Plan plan{settings};
+  const auto prepare = [&](host::HostOptions& options) {
+    return Holdings::read(settings).and_then(
+        [&](const Holdings& holdings) { return prepare_start(settings, plan.holdings = holdings, options); });
+  };
+  return with_checked_options<host_from>(settings, prepare, [&](const host::HostOptions& options) {
+    const std::jthread reporter = keep_reporting(post);
+    plan.options = options;
+    return serve_at(post, plan);
+  });
+}
+
+Result<int> be_successor(const Settings& flags, const Post& post) {
+  std::jthread reporter;
+  auto plan = stand_by(flags, post, [&] { reporter = keep_reporting(post); });
+  FARFENCE_TRY(plan);
+  return serve_at(post, *plan).map([] { return 0; });
 }
 
 // A child would find that empty.
@@ -162,15 +169,32 @@ bool has_settings_from_a_stream(const Settings& settings) {
   return true;
 }
 
-Result<int> be_host(const Invocation& call) {
-  if (call.settings.flag("check-config")) return be_daemon<host_from, host::run_host>(call);
+// Each would kill a process that has yet to wait for it.
+void hold_back_user_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal : {SIGUSR1, SIGUSR2}) sigaddset(&signals, signal);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+Result<int> be_host(const Invocation& flags) {
+  hold_back_user_signals();
   become_daemon();
+  const bool only_checks = flags.settings.flag("check-config");
+  if (!only_checks) complain_without_waiting();
   // It is never unmapped, or the kernel could not pass the turn on.
-  static const auto& post = *new Result<std::optional<Post>>(Post::join());
+  static const auto& post = *new Result<std::optional<Post>>(only_checks ? std::nullopt : Post::join());
   FARFENCE_TRY(post);
-  if (*post) return be_supervised_host(call.settings, **post);
-  const bool is_alone = call.settings.flag("no-successor") || has_settings_from_a_stream(call.settings);
-  return is_alone ? be_daemon<host_from, host::run_host>(call) : supervise();
+  if (*post && (*post)->shared().serving != 0) return be_successor(flags.settings, **post);
+
+  auto settings = flags.settings.read_again();
+  if (!settings) return stop(kExitUsage, settings.error());
+  settings->read_again = flags.settings.read_again;
+  if (*post) return be_first_daemon(*settings, **post);
+  if (!only_checks && !settings->flag("no-successor") && !has_settings_from_a_stream(*settings))
+    return supervise();
+  const std::jthread refuser = keep_refusing_reloads();
+  return be_daemon<host_from, host::run_host>({.settings = *settings});
 }
 
 Result<int> make_key(const Invocation& call) {
@@ -190,7 +214,11 @@ Result<int> make_key(const Invocation& call) {
 }  // namespace
 
 Command host_command() {
-  return {"host", "Serve the far memory of this machine's programs", daemon_options(host_options()), be_host};
+  return {.name = "host",
+          .summary = "Serve the far memory of this machine's programs",
+          .options = daemon_options(host_options()),
+          .run = be_host,
+          .reads_file_itself = true};
 }
 
 Command donor_command() {

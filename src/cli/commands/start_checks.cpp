@@ -8,8 +8,7 @@
 #include "base/names.h"
 #include "base/units.h"
 #include "cli/machine.h"
-#include "cli/settings/daemon_settings.h"
-#include "cli/settings/live_changes.h"
+#include "cli/patiently.h"
 #include "cli/terminal.h"
 #include "crypto/key_agreement.h"
 #include "host/daemon/arena/kernel_trial.h"
@@ -29,15 +28,18 @@ Result<> of_option(const Settings& settings, std::string_view name, const Result
   return outcome ? Result<>() : settings.blame(name, outcome.error());
 }
 
-template <typename NodeOptions>
-Result<> prepare_node(const Settings& settings, NodeOptions& options) {
+Result<net::ClusterKeys> read_keys(const Settings& settings) {
   FARFENCE_TRY(check_openssl());
-  const auto key = net::ClusterKeys::read(settings.get("key-file"));
-  if (!key) {
-    return settings.blame(
-        "key-file", key.error() + "; copy the fleet's key there, or make the first with `farfence keygen`");
-  }
-  options.cluster_keys = *key;
+  auto keys = net::ClusterKeys::read(settings.get("key-file"));
+  if (keys) return keys;
+  return settings.blame(
+      "key-file", keys.error() + "; copy the fleet's key there, or make the first with `farfence keygen`");
+}
+
+template <typename NodeOptions>
+Result<> prepare_node(const Settings& settings, const net::ClusterKeys& keys, NodeOptions& options) {
+  FARFENCE_TRY(check_openssl());
+  options.cluster_keys = keys;
   // A start goes on in spite of this, since it stops only operators' commands.
   if (settings.flag("check-config")) FARFENCE_TRY(admin::read_operators(options.operators_file));
   return of_option(settings, "listen", net::UdpSocket::bind({options.listen.ip, 0}));
@@ -78,16 +80,36 @@ std::optional<uint32_t> present_holder(const fs::path& state_dir, std::string_vi
   return 0;
 }
 
+using Users = std::map<std::string, uint32_t>;
+
+Users users_in(const Settings& settings) {
+  Users users;
+  for (const WrittenReservation& written : settings.all<WrittenReservation>("reservations")) {
+    std::vector<char> strings(16 << 10);
+    passwd entry{};
+    passwd* account = nullptr;
+    getpwnam_r(written.user.c_str(), &entry, strings.data(), strings.size(), &account);
+    if (account != nullptr) users[written.user] = account->pw_uid;
+  }
+  return users;
+}
+
+Users users_found_soon(const Settings& settings) {
+  if (!settings.has("reservations")) return {};
+  return patiently("", [settings] { return Result<Users>(users_in(settings)); }).value_or(Users());
+}
+
 // A directory service that has yet to start looks just like a name that is wrong.
-Result<> look_up_users(const Settings& settings, std::span<host::StandingReservation> reservations,
-                       const StandIn& stand_in) {
+Result<> assign_users(const Settings& settings, const Users& users, const StandIn& stand_in,
+                      std::span<host::StandingReservation> reservations) {
   const auto written = settings.all<WrittenReservation>("reservations");
   for (size_t index = 0; index < written.size(); ++index) {
-    const passwd* account = getpwnam(written[index].user.c_str());
-    const std::optional<uint32_t> user = account != nullptr ? account->pw_uid : stand_in(written[index].name);
+    const auto account = users.find(written[index].user);
+    const std::optional<uint32_t> user =
+        account != users.end() ? account->second : stand_in(written[index].name);
     const std::string absence = fmt::format("there is no user '{:.64}'", written[index].user);
     if (!user) return settings.blame("reservations", absence);
-    if (account == nullptr)
+    if (account == users.end())
       complain(fmt::format("{}, so the reservation {} is for user {} meanwhile", absence, written[index].name,
                            *user));
     reservations[index].user = *user;
@@ -95,11 +117,14 @@ Result<> look_up_users(const Settings& settings, std::span<host::StandingReserva
   return {};
 }
 
-Result<host::CacheOptions> checked_cache(const Settings& settings, const StandIn& stand_in) {
+Result<host::CacheOptions> checked_cache(const Settings& settings, const StandIn& stand_in,
+                                         Holdings::Start start = Holdings::Start::cold) {
   auto cache = cache_from(settings);
   FARFENCE_TRY(cache);
-  FARFENCE_TRY(look_up_users(settings, cache->standing, stand_in));
-  FARFENCE_TRY(check_backing(settings, "cache", cache->bytes));
+  const Users users = start == Holdings::Start::cold ? users_in(settings) : users_found_soon(settings);
+  FARFENCE_TRY(assign_users(settings, users, stand_in, cache->standing));
+  if (start != Holdings::Start::as_the_last_daemon)
+    FARFENCE_TRY(check_backing(settings, "cache", cache->bytes));
   return cache;
 }
 
@@ -117,9 +142,10 @@ Result<host::Revision> revise(const std::shared_ptr<LiveChanges>& in_force, cons
   return host::Revision{*cache, [=]() mutable { return revised.save().map([&] { *in_force = revised; }); }};
 }
 
-Result<> prepare_cache(const Settings& settings, host::HostOptions& options) {
-  auto live = LiveChanges::read(settings);
-  FARFENCE_TRY(live);
+Result<> prepare_cache(const Settings& settings, const Holdings& holdings, host::HostOptions& options) {
+  const std::shared_ptr<LiveChanges>& live = holdings.live;
+  const bool has_served = holdings.start == Holdings::Start::as_the_last_daemon;
+  if (!has_served) live->drop_outdated();
   // The settings are the later word, and are sound by themselves.
   if (const auto fits = live->settings().and_then(cache_from); !fits) {
     complain(
@@ -132,14 +158,15 @@ Result<> prepare_cache(const Settings& settings, host::HostOptions& options) {
   FARFENCE_TRY(changed);
   const StandIn holder = [&](std::string_view reservation) {
     options.lacks_users = true;
-    return present_holder(options.state_dir, reservation);
+    const std::optional<uint32_t> user = present_holder(options.state_dir, reservation);
+    return has_served ? user.value_or(0) : user;
   };
-  const auto cache = checked_cache(*changed, settings.flag("check-config") ? no_stand_in : holder);
+  const auto cache =
+      checked_cache(*changed, settings.flag("check-config") ? no_stand_in : holder, holdings.start);
   FARFENCE_TRY(cache);
-  const auto in_force = std::make_shared<LiveChanges>(*live);
   options.cache = *cache;
-  options.revise = std::bind_front(revise, in_force, settings);
-  options.drop_outdated_changes = [in_force] { std::ignore = in_force->save().map_error(complain); };
+  options.revise = std::bind_front(revise, live, settings);
+  options.drop_outdated_changes = [live] { std::ignore = live->save().map_error(complain); };
   return {};
 }
 
@@ -155,7 +182,7 @@ Result<> check_socket(const fs::path& path) {
 Result<> check_room(const fs::path& wanted, uint64_t files, uint64_t bytes_each) {
   const auto directory = writable_directory_for(wanted);
   FARFENCE_TRY(directory);
-  struct statvfs room{};
+  struct statvfs room {};
   if (statvfs(directory->c_str(), &room) != 0) return fail_errno("cannot reach {}", directory->string());
   const uint64_t blocks = files * ((bytes_each + room.f_frsize - 1) / room.f_frsize);
   if (room.f_blocks != 0 && (geteuid() == 0 ? room.f_bfree : room.f_bavail) < blocks)
@@ -177,12 +204,20 @@ bool is_read_only(const fs::path& path) { return access(path.c_str(), W_OK) != 0
 
 }  // namespace
 
-Result<> prepare_start(const Settings& settings, host::HostOptions& options) {
-  FARFENCE_TRY(prepare_node(settings, options));
+Result<Holdings> Holdings::read(const Settings& settings) {
+  const auto keys = read_keys(settings);
+  FARFENCE_TRY(keys);
+  return LiveChanges::read(settings).map([&](const LiveChanges& live) {
+    return Holdings{*keys, std::make_shared<LiveChanges>(live)};
+  });
+}
+
+Result<> prepare_start(const Settings& settings, const Holdings& holdings, host::HostOptions& options) {
+  FARFENCE_TRY(prepare_node(settings, holdings.keys, options));
   const auto state = host::StatePlace::find(options.state_dir, options.socket_path);
   FARFENCE_TRY(of_option(settings, "state-dir", state));
   options.state_dir = state->present;
-  FARFENCE_TRY(prepare_cache(settings, options));
+  FARFENCE_TRY(prepare_cache(settings, holdings, options));
   FARFENCE_TRY(check_kernel());
   FARFENCE_TRY(check_userfaultfd().and_then(host::try_out_kernel));
   FARFENCE_TRY(of_option(settings, "socket", check_socket(options.socket_path)));
@@ -202,15 +237,21 @@ Result<> prepare_start(const Settings& settings, host::HostOptions& options) {
   return host::check_room_for_recorded_runs({options.state_dir, options.socket_path}, options.cache);
 }
 
-Result<> prepare_takeover(const Settings& settings, host::HostOptions& options) {
-  // A running daemon too keeps the keys that it has, while their file is away.
-  if (auto keys = net::ClusterKeys::read(settings.get("key-file"))) options.cluster_keys = std::move(*keys);
+Result<> prepare_takeover(const Settings& settings, const Holdings& holdings, host::HostOptions& options) {
+  options.cluster_keys = holdings.keys;
   options.lacks_users = false;
-  return prepare_cache(settings, options);
+  return prepare_cache(settings, holdings, options);
+}
+
+Result<> prepare_start(const Settings& settings, host::HostOptions& options) {
+  return Holdings::read(settings).and_then(
+      [&](const Holdings& holdings) { return prepare_start(settings, holdings, options); });
 }
 
 Result<> prepare_start(const Settings& settings, donor::DonorOptions& options) {
-  FARFENCE_TRY(prepare_node(settings, options));
+  const auto keys = read_keys(settings);
+  FARFENCE_TRY(keys);
+  FARFENCE_TRY(prepare_node(settings, *keys, options));
   FARFENCE_TRY(prepare_donor_key(settings, options));
   FARFENCE_TRY(check_backing(settings, "size", donor::memory_needed(options)));
   return of_option(settings, "store", donor::check_store(options));

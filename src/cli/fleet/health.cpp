@@ -152,6 +152,17 @@ void check_hosts(const Survey& survey, Problems& problems) {
   }
 }
 
+void check_successors(const Survey& survey, Problems& problems) {
+  std::vector<std::string> alone;
+  for (const Node& host : survey.hosts) {
+    if (host.status && host.status->value("successor", "") == "missing") alone.push_back(host.name);
+  }
+  if (alone.empty()) return;
+  problems.push_back({"NO_SUCCESSOR", "warn", "no successor can be started on " + some_of(alone),
+                      "If the daemon there dies, its programs wait until the host is started again.",
+                      "Read the cause in the host's log and mend it, or restart the host."});
+}
+
 void check_ended_boots(const Survey& survey, Problems& problems) {
   if (survey.ended_boots.empty()) return;
   problems.push_back(
@@ -540,6 +551,7 @@ Problems problems_in(const Survey& survey) {
   check_third_copies(survey, problems);
   check_unchecked_copies(survey, problems);
   check_hosts(survey, problems);
+  check_successors(survey, problems);
   check_refused_hosts(survey, problems);
   check_ended_boots(survey, problems);
   check_admissions(survey, problems);

@@ -46,7 +46,7 @@ Result<std::string> failure_domain_from(const Settings& settings) {
     return written.size() <= Name::kCapacity ? written : settings.get("failure-domain");
   }
   constexpr const char* kBootId = "/proc/sys/kernel/random/boot_id";
-  struct statfs file_system{};
+  struct statfs file_system {};
   const std::string boot = word_in(kBootId);
   if (boot.empty() || statfs(kBootId, &file_system) != 0 || file_system.f_type != PROC_SUPER_MAGIC) {
     return settings.blame(
@@ -120,7 +120,11 @@ Seeds resolve_seeds(const Settings& settings, std::optional<Ip> called_from, Dur
   for (const std::string& text : settings.all("seeds")) {
     const auto found = std::make_shared<Result<std::vector<Address>>>();
     const net::SeedName name = seeds.names.emplace_back(net::SeedName{text, called_from});
-    lookups.emplace_back([found, name] { *found = net::SeedName(name).resolve(); }, found);
+    if (settings.known_addresses.contains(text)) *found = settings.known_addresses.at(text);
+    const auto look_up = [found, name] {
+      if ((*found)->empty()) *found = net::SeedName(name).resolve();
+    };
+    lookups.emplace_back(look_up, found);
     lookups.back().first.await_end(0s);  // Its wait is timed from now.
   }
   for (auto name = seeds.names.begin(); auto& [thread, found] : lookups) {

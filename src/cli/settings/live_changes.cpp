@@ -23,8 +23,12 @@ std::map<std::string, std::string> reservations_in(const Settings& settings) {
 
 std::map<std::string, std::string> texts_in(const Settings& settings) {
   auto texts = reservations_in(settings);
-  texts["cache"] = settings.texts("cache").back();
+  if (settings.has("cache")) texts["cache"] = settings.texts("cache").back();
   return texts;
+}
+
+std::filesystem::path path_for(const Settings& settings) {
+  return std::filesystem::path(settings.get("identity-dir")) / "changes.json";
 }
 
 Result<> add_to(Settings& settings, std::string_view name, const std::string& text,
@@ -34,26 +38,33 @@ Result<> add_to(Settings& settings, std::string_view name, const std::string& te
 
 }  // namespace
 
-LiveChanges::LiveChanges(const Settings& configured)
+LiveChanges::LiveChanges(const Settings& configured, Changes saved)
     : configured_(configured),
-      path_(std::filesystem::path(configured.get("identity-dir")) / "changes.json"),
-      texts_(texts_in(configured)) {}
+      path_(path_for(configured)),
+      texts_(texts_in(configured)),
+      saved_(std::move(saved)) {
+  for (const auto& [key, change] : saved_) {
+    changes_[plain_name(key)] = change;
+    texts_.try_emplace(plain_name(key));
+  }
+}
 
 Result<LiveChanges> LiveChanges::read(const Settings& configured) {
-  LiveChanges live(configured);
-  if (std::error_code ignored; !std::filesystem::exists(live.path_, ignored)) return live;
+  const std::filesystem::path path = path_for(configured);
+  if (std::error_code ignored; !std::filesystem::exists(path, ignored)) return LiveChanges(configured, {});
   try {
-    live.saved_ = admin::Json::parse(std::ifstream(live.path_)).get<Changes>();
+    return LiveChanges(configured, admin::Json::parse(std::ifstream(path)).get<Changes>());
   } catch (const std::exception& error) {
-    return fail("cannot read {}: {}; remove it to go back to the configured cache", live.path_.string(),
+    return fail("cannot read {}: {}; remove it to go back to the configured cache", path.string(),
                 error.what());
   }
-  for (const auto& [key, change] : live.saved_) live.changes_[plain_name(key)] = change;
-  std::erase_if(live.changes_, [&](const auto& change) {
+}
+
+void LiveChanges::drop_outdated() {
+  std::erase_if(changes_, [&](const auto& change) {
     const auto& [from, to] = change.second;
-    return from != live.texts_[change.first] || from == to;
+    return from != texts_[change.first] || from == to;
   });
-  return live;
 }
 
 Result<> LiveChanges::add(const host::CacheChange& change, const Settings& written) {
@@ -92,8 +103,10 @@ Result<Settings> LiveChanges::settings() const {
 }
 
 Result<> LiveChanges::save() {
-  if (changes_ != saved_) FARFENCE_TRY(save_durably(path_, admin::to_text(changes_, 1) + "\n"));
+  if (changes_ == saved_) return {};
+  FARFENCE_TRY(save_durably(path_, admin::to_text(changes_, 1) + "\n"));
   saved_ = changes_;
+  on_saved(saved_);
   return {};
 }
 

@@ -12,8 +12,13 @@ namespace farfence::cli {
 // change.
 class LiveChanges {
  public:
+  using Changes = std::map<std::string, std::pair<std::string, std::string>>;  // From, and to.
+
+  LiveChanges(const Settings& configured, Changes saved);
   static Result<LiveChanges> read(const Settings& configured);
 
+  // At a start with the settings as they are written now.
+  void drop_outdated();
   // `written` is what the settings say by now.
   Result<> add(const host::CacheChange& change, const Settings& written);
   void clear();
@@ -22,13 +27,13 @@ class LiveChanges {
   Result<> save();
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] bool empty() const { return changes_.empty(); }
+  [[nodiscard]] const Changes& saved() const { return saved_; }
+
+  std::function<void(const Changes&)> on_saved = [](const Changes&) {};
 
  private:
   // "cache", and "reservation NAME" for each, as they were written. A missing one is empty.
   using Texts = std::map<std::string, std::string>;
-  using Changes = std::map<std::string, std::pair<std::string, std::string>>;  // From, and to.
-
-  explicit LiveChanges(const Settings& configured);
 
   Settings configured_;
   std::filesystem::path path_;

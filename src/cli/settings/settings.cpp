@@ -162,6 +162,8 @@ void Settings::fill_defaults(const Options& options) {
 }
 
 Result<Address> Settings::resolve(std::string_view name) const {
+  if (const auto known = known_addresses.find(get(name)); known != known_addresses.end())
+    return known->second.front();
   const auto addresses = net::own_addresses_of(get(name));
   if (!addresses) return blame(name, addresses.error());
   return addresses->front();
@@ -171,9 +173,13 @@ std::vector<std::string> Settings::texts(std::string_view name) const {
   return has(name) ? entries_.find(name)->second.texts : std::vector<std::string>();
 }
 
+const std::string& Settings::origin(std::string_view name) const {
+  FARFENCE_CHECK(has(name));
+  return entries_.find(name)->second.origin;
+}
+
 tl::unexpected<std::string> Settings::blame(std::string_view name, const std::string& cause) const {
-  return has(name) ? fail("{}: {}", entries_.find(name)->second.origin, cause)
-                   : fail("--{}: {}", name, cause);
+  return has(name) ? fail("{}: {}", origin(name), cause) : fail("--{}: {}", name, cause);
 }
 
 }  // namespace farfence::cli

@@ -104,15 +104,18 @@ class Settings {
     return values;
   }
 
-  // Looks up an address, which may block.
+  // Looks up an address, which may block unless it is known.
   [[nodiscard]] Result<Address> resolve(std::string_view name) const;
   // The values as they were written.
   [[nodiscard]] std::vector<std::string> texts(std::string_view name) const;
+  [[nodiscard]] const std::string& origin(std::string_view name) const;
   // An error that points at where the option was set.
   [[nodiscard]] tl::unexpected<std::string> blame(std::string_view name, const std::string& cause) const;
 
   // What the same command line would give now, when the configuration file may have been edited.
   std::function<Result<Settings>()> read_again;
+  // By HOST:PORT as it was written. These are not looked up.
+  std::map<std::string, std::vector<Address>> known_addresses;
 
  private:
   struct Entry {

@@ -12,6 +12,7 @@ HangWatch::Runners HangWatch::runners_of(pid_t process) {
   for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", process), ended), end;
        thread != end; thread.increment(ended)) {
     if (word_in(thread->path() / "status", "State:") != "R") continue;
+    if (word_in(thread->path() / "comm") == "awake") continue;  // These want a core only if it is idle.
     if (const uint64_t time = number_in(thread->path() / "schedstat"); time != UINT64_MAX)
       runners[std::stoi(thread->path().filename())] = Duration(time);
   }
@@ -19,12 +20,14 @@ HangWatch::Runners HangWatch::runners_of(pid_t process) {
 }
 
 // Any thread counts, since it may hold a lock that the others wait for.
-bool HangWatch::is_starved(Runners runners, Duration gap) {
+Duration HangWatch::time_without_a_core(Runners runners, Duration gap) {
   const Runners before = std::exchange(runners_, std::move(runners));
-  return std::ranges::any_of(runners_, [&](const auto& runner) {
-    const auto earlier = before.find(runner.first);
-    return earlier != before.end() && runner.second - earlier->second < gap / 100;
-  });
+  Duration least_had = gap;
+  for (const auto& [thread, time] : runners_) {
+    if (const auto earlier = before.find(thread); earlier != before.end())
+      least_had = std::min(least_had, time - earlier->second);
+  }
+  return gap - least_had;
 }
 
 }  // namespace farfence::cli

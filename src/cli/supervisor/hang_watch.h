@@ -29,7 +29,7 @@ class HangWatch {
       excused_ = {};
       runners_.clear();
     }
-    if (now - heard_at_ >= kOld && is_starved(runners(), gap)) excused_ += gap;
+    if (now - heard_at_ >= kOld) excused_ += time_without_a_core(runners(), gap);
     return now - heard_at_ - std::min(excused_, kLongestExcuse) >= patience_at(now);
   }
   // The daemon was probably paused too. Its threads' sleeps stood still meanwhile, so the wait begins again.
@@ -51,7 +51,7 @@ class HangWatch {
   [[nodiscard]] Duration patience_at(Instant now) const {
     return kPatience * (int64_t{1} << doublings_at(now));
   }
-  bool is_starved(Runners runners, Duration gap);
+  Duration time_without_a_core(Runners runners, Duration gap);
 
   RunningClock clock_{2 * kLookEvery};
   Instant well_at_ = kNever;

@@ -28,6 +28,12 @@ TEST(HangWatch, OneThatGetsNoCoreIsLeftForHalfAMinute) {
   EXPECT_EQ(time_to_verdict([](Duration) { return Runners{{7, 5ms}}; }), 30s + HangWatch::kPatience);
 }
 
+TEST(HangWatch, OneThatGetsATenthOfACoreHasTenTimesAsLong) {
+  const Duration verdict = time_to_verdict([](Duration time) { return Runners{{7, time / 10}, {8, time}}; });
+  EXPECT_GT(verdict, 10s);
+  EXPECT_LT(verdict, 10 * HangWatch::kPatience);
+}
+
 TEST(HangWatch, TheSupervisorsOwnPausesDoNotCount) {
   EXPECT_GT(time_to_verdict([](Duration) { return Runners(); }, 1min), 5min);
 }

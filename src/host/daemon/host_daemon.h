@@ -39,6 +39,7 @@ struct HostOptions {
   bool keeps_cores_awake = false;  // See AwakeCores.
   size_t scatters_up_to = 0;       // See FleetOptions.
   uint64_t group_bytes = uint64_t{16} << 30;
+  std::function<std::string_view()> successor = [] { return "off"; };  // For status.
   std::shared_ptr<StandingMark> mark;  // By `prepare_to_succeed`. Keep it only if the daemon outlives that.
 };
 

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import execute, of_each_thread, wait_until
-from record import CLIENTS
+from record import CLIENTS, PATIENCE
 from runs import ask, next_line, shell, start_host, tell
 from service_manager import ServiceManager
 
@@ -38,7 +38,7 @@ def is_served(forker):
 
 def test_stuck_processes_hold_up_no_fork_command_or_restart(make_rig):
     mount_disk()
-    rig = make_rig(donors=2, cache="32M", no_successor=True)
+    rig = make_rig(donors=2, cache="32M")
     forker = shell(rig, "forker")
     stuck = [CLIENTS / "stuck", "/mnt/file"]
     bystander, idle, writing = rig.spawn(stuck), rig.start(stuck, limit="1M"), rig.start(stuck, limit="1M")
@@ -57,9 +57,10 @@ def test_stuck_processes_hold_up_no_fork_command_or_restart(make_rig):
         tell(writing, "")
         old = rig.pid("host0")
         wait_until(lambda: is_in(old, "mwriteprotect"))
+        rig.expect_takeover("host0")
         os.kill(old, signal.SIGKILL)
         wait_until(lambda: sorted(states_of(old)) == ["D", "Z"])
-        assert start_host(rig) is None, rig.logs()["host0"].splitlines()[-1]
+        wait_until(lambda: rig.logs()["host0"].count("listens on") == 2, PATIENCE, what="the successor to serve")
         assert is_served(forker)
         rig.wait_for(lambda status: {idle.pid, writing.pid} <= {
             each["pid"] for each in rig.entry(status, "host0")["partitions"]})
@@ -99,7 +100,7 @@ def test_a_worker_that_is_stuck_with_its_partitions_lock_silences_neither_status
     with ServiceManager(rig.memory / "notify") as manager:
         rig.wrap("host0", manager.prefix)
         rig.kill("host0")
-        assert start_host(rig) is None
+        assert start_host(rig, no_successor=False) is None
         # With the reservation, few of the child's pages are chosen to leave, if any.
         parent = rig.start([CLIENTS / "stuck", "/mnt/file", "in a child"], name="stuck", reserve="32M")
         assert next_line(parent) == "ready"

@@ -51,9 +51,15 @@ def stop_in_its_sleep(task, name, stack, calls=SLEEPING_CALLS):
 
 
 @contextlib.contextmanager
-def frozen(pid, pool):
-    """Stops a daemon's threads of one pool, and the one that would replace them."""
+def frozen(rig, pool):
+    """Stops the host daemon's threads of one pool, and the one that would replace them.
+
+    That is a hang, which its supervisor would end before any wait is long. So that is paused meanwhile.
+    """
+    pid, supervisor = rig.pid("host0"), rig.supervisor("host0")
     with contextlib.ExitStack() as stack:
+        os.kill(supervisor, signal.SIGSTOP)
+        stack.callback(os.kill, supervisor, signal.SIGCONT)
         for name in "standby", pool:
             tasks = Path(f"/proc/{pid}/task")
             wait_until(lambda: any([stop_in_its_sleep(task, name, stack) for task in tasks.iterdir()]))
@@ -94,12 +100,6 @@ def has_unread_fault(pid):
     return False
 
 
-@pytest.fixture
-def rig(make_rig):
-    """A supervisor would replace a daemon whose threads are frozen."""
-    return make_rig(donors=4, no_successor=True)
-
-
 def await_calm(rig):
     rig.wait_for(lambda status: status["health"] == "ok")
 
@@ -120,7 +120,7 @@ def test_status_is_not_ok_while_a_program_waits_for_a_cause_that_nothing_else_se
     """If a batch program seems to scan, its faults move to the bulk pool, and nobody reads them."""
     recorder = rig.recorder(roles="w", run_class=run_class)
     await_write_backs(rig, recorder.name)
-    with frozen(rig.pid("host0"), pool):
+    with frozen(rig, pool):
         recorder.do("work")
         what = await_long_wait_of(rig, recorder.process.pid)
         if pool == "bulk" and has_unread_fault(rig.pid("host0")):
@@ -135,7 +135,7 @@ def test_a_frozen_program_waits_for_nothing(rig):
     with made_or_skipped(Cgroup, "freezer") as cgroup:
         job = Actor(rig, "job", "fill 16", cgroup=cgroup)
         try:
-            with frozen(rig.pid("host0"), "bulk"):
+            with frozen(rig, "bulk"):
                 job.tell("take 64")
                 rig.wait_for(long_wait_in)
                 (cgroup.path / "freezer.state").write_text("FROZEN")
@@ -148,7 +148,7 @@ def test_a_frozen_program_waits_for_nothing(rig):
 @pytest.mark.timed
 def test_status_is_not_ok_while_a_call_waits(rig):
     caller = start_paused(rig, "mmap.mmap(-1, 64 << 20, flags=mmap.MAP_PRIVATE)")
-    with frozen(rig.pid("host0"), "bulk"):
+    with frozen(rig, "bulk"):
         print(file=caller.stdin, flush=True)
         assert "allocation" in await_long_wait(rig)
     assert caller.wait() == 0
@@ -158,7 +158,7 @@ def test_status_is_not_ok_while_a_call_waits(rig):
 @pytest.mark.timed
 def test_status_is_not_ok_while_a_fork_waits_for_its_child(rig):
     parent = start_paused(rig, "os.fork() and os.wait()")
-    with frozen(rig.pid("host0"), "tender"):
+    with frozen(rig, "tender"):
         print(file=parent.stdin, flush=True)
         assert "for a fork" in await_long_wait(rig)
     assert parent.wait() == 0
@@ -168,7 +168,7 @@ def test_status_is_not_ok_while_a_fork_waits_for_its_child(rig):
 @pytest.mark.at_once
 @pytest.mark.timed
 def test_status_is_not_ok_while_the_door_takes_nobody_in(rig):
-    with frozen(rig.pid("host0"), "door"):
+    with frozen(rig, "door"):
         program = rig.start(["true"])
         assert "a program on host0 has waited" in await_long_wait(rig)
     assert program.wait() == 0

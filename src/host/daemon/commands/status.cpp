@@ -313,6 +313,7 @@ Json status_of_host(const HostParts& host, const Json& request) {
               {"release", kRelease},
               {"identity", net::identity_of(host.id)},
               {"pid", getpid()},
+              {"successor", host.options.successor()},
               {"counts_only_checked_copies", true},  // Commands of 0.6.1 look for it.
               {"cache_bytes", host.cache.bytes()},
               {"link_bytes_per_second", static_cast<uint64_t>(host.caller.gauge().rate())},

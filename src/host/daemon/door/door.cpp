@@ -1,5 +1,6 @@
 #include "host/daemon/door/door.h"
 
+#include <fcntl.h>
 #include <sys/epoll.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -8,6 +9,7 @@
 #include <algorithm>
 
 #include "base/thread_room.h"
+#include "crypto/key_agreement.h"
 
 namespace farfence::host {
 namespace {
@@ -38,16 +40,46 @@ int listener_of(const Fd& connected) {
   return listener.pid;
 }
 
+// A socket keeps the name that it was bound to, which begins so. Until 0.7.0 that was its path.
+constexpr std::string_view kDraftName = ".farfence-socket-";
+
 // Their callers then come to the next daemon.
 void hang_up_on_callers(const Remains& remains, const std::filesystem::path& path) {
   for (const Fd& socket : remains.sockets()) {
     sockaddr_un name{};
     socklen_t size = sizeof name - 1;
     getsockname(socket.get(), reinterpret_cast<sockaddr*>(&name), &size);
-    if (name.sun_family != AF_UNIX || path != name.sun_path) continue;
+    if (name.sun_family != AF_UNIX) continue;
+    const std::filesystem::path bound = name.sun_path;
+    if (bound != path && !bound.filename().native().starts_with(kDraftName)) continue;
     shutdown(socket.get(), SHUT_RDWR);
     while (Fd(accept4(socket.get(), nullptr, nullptr, SOCK_CLOEXEC))) continue;
   }
+}
+
+// It takes the last one's place in one step, and only once every user can call it.
+Result<Fd> put_socket_at(const std::filesystem::path& path) {
+  std::error_code reported_later;
+  const std::filesystem::path parent = std::filesystem::absolute(path).parent_path();
+  std::filesystem::create_directories(parent, reported_later);
+  const Fd folder(open(parent.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (!folder) return fail_errno("cannot listen at {}", path.string());
+  // By a descriptor, since the folder's name may leave no room in an address.
+  const std::string draft =
+      fmt::format("/proc/self/fd/{}/{}{:x}", folder.get(), kDraftName, random_value<uint64_t>());
+  sockaddr_un address{.sun_family = AF_UNIX};
+  draft.copy(address.sun_path, sizeof address.sun_path);
+  const unsigned how = std::filesystem::is_socket(path, reported_later) ? 0 : RENAME_NOREPLACE;
+  Fd listening(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  if (bind(listening.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 &&
+      fchmodat(AT_FDCWD, draft.c_str(), 0666, AT_SYMLINK_NOFOLLOW) == 0 &&
+      listen(listening.get(), SOMAXCONN) == 0 &&
+      renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, path.c_str(), how) == 0) {
+    return listening;
+  }
+  auto failure = fail_errno("cannot listen at {}", path.string());
+  unlink(draft.c_str());
+  return failure;
 }
 
 }  // namespace
@@ -64,15 +96,7 @@ Result<Fd> Door::listen_at(const std::filesystem::path& path, const Remains& rem
       connect(probe.get(), name, sizeof address) == 0 && !remains.include(listener_of(probe))) {
     return fail("another host daemon is serving {}", path.string());
   }
-  std::error_code reported_by_bind;
-  std::filesystem::create_directories(path.parent_path(), reported_by_bind);
-  if (std::filesystem::is_socket(path, reported_by_bind)) unlink(path.c_str());
-  Fd listening(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
-  if (bind(listening.get(), name, sizeof address) != 0 || chmod(path.c_str(), 0666) != 0 ||
-      listen(listening.get(), SOMAXCONN) != 0) {
-    return fail_errno("cannot listen at {}", path.string());
-  }
-  return listening;
+  return put_socket_at(path);
 }
 
 Result<std::unique_ptr<Door>> Door::open(Fd listening, const Handshake::Parts& host) {
