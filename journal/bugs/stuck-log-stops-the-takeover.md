@@ -4,7 +4,7 @@
 
 **Cause.** The checks of a start write their complaints directly, before the thread that writes the log exists.
 
-**Fix.** In a host, a thread on the side writes each complaint, and is given up once it has waited 100 ms. That covers a first start too.
+**Fix.** In a host, a thread on the side writes each complaint, and is given up once it has waited 100 ms. That covers a first start too. A successor also starts the log's thread before its checks.
 
 **Cost.** While the log is stuck, each complaint delays a takeover by 100 ms, and may be lost.
 

@@ -57,7 +57,9 @@ class LogWriter final : public spdlog::sinks::base_sink<spdlog::details::null_mu
 }  // namespace
 
 void start_log_writer() {
-  for (spdlog::sink_ptr& sink : spdlog::default_logger()->sinks()) sink = std::make_shared<LogWriter>(sink);
+  for (spdlog::sink_ptr& sink : spdlog::default_logger()->sinks()) {
+    if (!std::dynamic_pointer_cast<LogWriter>(sink)) sink = std::make_shared<LogWriter>(sink);
+  }
 }
 
 void await_log() { spdlog::default_logger()->flush(); }

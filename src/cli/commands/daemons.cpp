@@ -6,7 +6,9 @@
 #include <csignal>
 
 #include "admin/operators.h"
+#include "base/log_writer.h"
 #include "base/scheduling.h"
+#include "base/side_thread.h"
 #include "base/vital_step.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/start_checks.h"
@@ -155,6 +157,11 @@ Result<int> be_first_daemon(const Settings& settings, const Post& post) {
 }
 
 Result<int> be_successor(const Settings& flags, const Post& post) {
+  // Its checks may log too. The writer inherits that thread's precedence, and takes no signal either.
+  SideThread([] {
+    set_precedence(Precedence::serves_waiters_soon);
+    start_log_writer();
+  }).await_end(Supervision::kLongestChecks);
   std::jthread reporter;
   auto plan = stand_by(flags, post, [&] { reporter = keep_reporting(post); });
   FARFENCE_TRY(plan);

@@ -182,7 +182,7 @@ Result<> check_socket(const fs::path& path) {
 Result<> check_room(const fs::path& wanted, uint64_t files, uint64_t bytes_each) {
   const auto directory = writable_directory_for(wanted);
   FARFENCE_TRY(directory);
-  struct statvfs room {};
+  struct statvfs room{};
   if (statvfs(directory->c_str(), &room) != 0) return fail_errno("cannot reach {}", directory->string());
   const uint64_t blocks = files * ((bytes_each + room.f_frsize - 1) / room.f_frsize);
   if (room.f_blocks != 0 && (geteuid() == 0 ? room.f_bfree : room.f_bavail) < blocks)
@@ -207,9 +207,8 @@ bool is_read_only(const fs::path& path) { return access(path.c_str(), W_OK) != 0
 Result<Holdings> Holdings::read(const Settings& settings) {
   const auto keys = read_keys(settings);
   FARFENCE_TRY(keys);
-  return LiveChanges::read(settings).map([&](const LiveChanges& live) {
-    return Holdings{*keys, std::make_shared<LiveChanges>(live)};
-  });
+  return LiveChanges::read(settings).map(
+      [&](const LiveChanges& live) { return Holdings{*keys, std::make_shared<LiveChanges>(live)}; });
 }
 
 Result<> prepare_start(const Settings& settings, const Holdings& holdings, host::HostOptions& options) {

@@ -46,7 +46,7 @@ Result<std::string> failure_domain_from(const Settings& settings) {
     return written.size() <= Name::kCapacity ? written : settings.get("failure-domain");
   }
   constexpr const char* kBootId = "/proc/sys/kernel/random/boot_id";
-  struct statfs file_system {};
+  struct statfs file_system{};
   const std::string boot = word_in(kBootId);
   if (boot.empty() || statfs(kBootId, &file_system) != 0 || file_system.f_type != PROC_SUPER_MAGIC) {
     return settings.blame(

@@ -14,6 +14,7 @@
 #include "base/process.h"
 #include "base/scheduling.h"
 #include "cli/supervisor/post.h"
+#include "cli/supervisor/roll_call.h"
 #include "cli/supervisor/supervision.h"
 
 namespace farfence::cli {
@@ -44,7 +45,11 @@ class RealFamily final : public Family {
   bool is_stopped(pid_t child) override {
     return word_in(fmt::format("/proc/{}/status", child), "State:") == "T";
   }
-  HangWatch::Runners runners_of(pid_t child) override { return HangWatch::runners_of(child); }
+  HangWatch::Runners runners_of(pid_t child) override {
+    HangWatch::Runners runners = HangWatch::runners_of(child);
+    if (roll_call_.misses_a_core_of(child)) runners[0] = {};  // As a thread that gets no time.
+    return runners;
+  }
 
   Result<pid_t> start(Program program) override {
     const std::string path = program == Program::proven && proven_
@@ -72,6 +77,7 @@ class RealFamily final : public Family {
   Post post_;
   const std::vector<std::string> words_ = own_command_line();
   Fd proven_;
+  RollCall roll_call_;
   bool has_announced_ = false;
 };
 

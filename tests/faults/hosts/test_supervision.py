@@ -8,6 +8,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 
 import pytest
 
@@ -15,7 +16,7 @@ from actors import Actor
 from donors.test_ailing import problem
 from hosts.test_successors import replace, starts
 from hosts.test_unrelated_stalls import unread_pipe  # noqa: F401
-from local_cluster import BUILD, FARFENCE, children_of, process_state, wait_until
+from local_cluster import BUILD, FARFENCE, children_of, execute, of_each_thread, process_state, wait_until
 from lost_cores import PTRACE_SEIZE
 from record import PATIENCE
 from runs import next_line, restart_host, start_host
@@ -177,6 +178,27 @@ def test_a_slow_first_start_is_no_hang(rig):
     assert "hangs" not in rig.logs()["host0"]
     replace(rig)
     assert job.ask("read") == 0
+
+
+@pytest.mark.guest("6.12")
+def test_silence_is_no_hang_while_one_of_the_daemons_cores_is_away(rig):
+    """A real-time thread stands for the hypervisor, and a signal for a wait on that core."""
+    rig._stop_sampling()
+    await_successor(rig)
+    daemon = rig.pid("host0")
+    os.sched_setaffinity(0, {0, 1})
+    for thread in of_each_thread(rig.supervisor("host0"), "comm"):
+        os.sched_setaffinity(int(thread.name), {0, 1})
+    execute(["sh", "-ec", "mount -t debugfs none /mnt; echo 0 > /mnt/sched/fair_server/cpu2/runtime;"
+                          "echo -1 > /proc/sys/kernel/sched_rt_runtime_us"])  # Others would get a twentieth of it.
+    thief = rig.spawn(["taskset", "-c", "2", "chrt", "--fifo", "99", "sh", "-c", "echo away; while :; do :; done"])
+    assert next_line(thief) == "away"
+    rig.expect_takeover("host0")
+    os.kill(daemon, signal.SIGSTOP)
+    time.sleep(3)
+    assert "hangs" not in rig.logs()["host0"]
+    thief.kill()
+    wait_until(lambda: f"daemon {daemon} hangs" in rig.logs()["host0"])
 
 
 @pytest.mark.parametrize("seed", [1, 2])
