@@ -66,7 +66,8 @@ void discard_state(const std::vector<std::string>& words, const fs::path& identi
                    const fs::path& runtime_dir) {
   const fs::path state_dir = path_after("--state-dir=", words);
   host::StateDir::discard(state_dir, identity_dir);
-  const auto place = host::StatePlace::find(state_dir, path_after("--socket=", words));
+  const auto place = host::StatePlace::find(
+      {.identity_dir = identity_dir, .state_dir = state_dir, .socket = path_after("--socket=", words)});
   if (place && state_dir.parent_path() == runtime_dir && is_our_runtime_dir(runtime_dir)) {
     fs::remove_all(place->safe);
     host::SecondNames(place->safe).remove({});

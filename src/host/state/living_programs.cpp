@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <set>
 #include <thread>
 
 #include "base/geometry.h"
@@ -75,12 +76,12 @@ Result<std::string> name_in_locks(int directory) {
 }
 
 // Its lines end in a file, and the first and last byte that are locked.
-bool lists_another_mark(std::istream& locks, const Key& secret, std::string_view own_file) {
+bool lists_another_mark(std::istream& locks, const Key& secret, const std::set<std::string>& own_files) {
   for (std::string line; std::getline(locks, line);) {
     const std::vector<std::string> words = absl::StrSplit(line, ' ', absl::SkipEmpty());
     if (words.size() < 3) continue;
     const std::string& file = words.end()[-3];
-    if (file != own_file && words.back() == std::to_string(marked_byte(secret, file))) return true;
+    if (!own_files.contains(file) && words.back() == std::to_string(marked_byte(secret, file))) return true;
   }
   return false;
 }
@@ -132,14 +133,16 @@ Result<> mark_as_daemon(int directory, const Key& secret) {
   return {};
 }
 
-Result<bool> has_rival_daemon(int directory, const Key& secret) {
+Result<bool> has_rival_daemon(int directory, const Key& secret, std::span<const Fd> excused) {
   const auto own_file = name_in_locks(directory);
   FARFENCE_TRY(own_file);
+  std::set own_files{*own_file};
+  for (const Fd& other : excused) own_files.insert(name_in_locks(other.get()).value_or(*own_file));
   // A long list comes in parts, and one reading misses a line if another lock goes just between two.
   for (int reading = 0; reading < 3; ++reading) {
     std::ifstream locks("/proc/locks");
     if (!locks) return fail_errno("cannot read /proc/locks");
-    if (lists_another_mark(locks, secret, *own_file)) return true;
+    if (lists_another_mark(locks, secret, own_files)) return true;
   }
   return false;
 }

@@ -4,9 +4,11 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "base/fd.h"
 #include "base/result.h"
 #include "base/text.h"
 #include "crypto/page_seal.h"
@@ -30,7 +32,8 @@ std::vector<int> living_programs(const std::string& channel, const std::vector<s
 
 // Marks this process as a daemon of the host with that secret, for as long as `directory` is open.
 Result<> mark_as_daemon(int directory, const Key& secret);
-// Whether there is such a mark on another directory, in whatever namespaces. It takes tens of milliseconds.
-Result<bool> has_rival_daemon(int directory, const Key& secret);
+// Whether there is such a mark on any directory but these, in whatever namespaces. It takes tens of
+// milliseconds.
+Result<bool> has_rival_daemon(int directory, const Key& secret, std::span<const Fd> excused);
 
 }  // namespace farfence::host

@@ -105,22 +105,22 @@ void Remains::await_calls_on(int userfaultfd) const {
   }
 }
 
-std::vector<Fd> Remains::sockets() const {
+std::vector<Fd> Remains::descriptors_of_kind(fs::file_type kind) const {
   std::map<fs::path, Fd> by_name;
   for (const Call& call : calls_) {
     std::error_code ended;
     for (fs::directory_iterator entry(fmt::format("/proc/{}/fd", call.tid), ended), end; entry != end;
          entry.increment(ended)) {
       const fs::path name = fs::read_symlink(*entry, ended);
-      if (name.native().starts_with("socket:") && !by_name[name])
+      if (entry->status(ended).type() == kind && !by_name[name])
         by_name[name] = take_descriptor(call.thread, std::stoi(entry->path().filename()));
     }
   }
-  std::vector<Fd> sockets;
-  for (auto& [name, socket] : by_name) {
-    if (socket) sockets.push_back(std::move(socket));
+  std::vector<Fd> descriptors;
+  for (auto& [name, descriptor] : by_name) {
+    if (descriptor) descriptors.push_back(std::move(descriptor));
   }
-  return sockets;
+  return descriptors;
 }
 
 }  // namespace farfence::host

@@ -28,7 +28,12 @@ class Remains {
   void await_exit() const;
   void await_calls_on(int userfaultfd) const;
   // Duplicates of theirs.
-  [[nodiscard]] std::vector<Fd> sockets() const;
+  [[nodiscard]] std::vector<Fd> sockets() const {
+    return descriptors_of_kind(std::filesystem::file_type::socket);
+  }
+  [[nodiscard]] std::vector<Fd> directories() const {
+    return descriptors_of_kind(std::filesystem::file_type::directory);
+  }
 
  private:
   struct Call {
@@ -38,6 +43,7 @@ class Remains {
   };
 
   bool add_if_dead(const std::filesystem::path& process);
+  [[nodiscard]] std::vector<Fd> descriptors_of_kind(std::filesystem::file_type kind) const;
 
   std::vector<int> processes_;
   std::vector<Call> calls_;

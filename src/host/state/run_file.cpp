@@ -109,6 +109,7 @@ Result<std::vector<ProcessId>> RunFile::holders() const {
 }
 
 Result<> RunFile::add_holder(ProcessId holder) const {
+  mkdir(dir_.c_str(), 0700);  // In case it has been deleted. The next daemon brings the terms back.
   if (mknod(path_of(holder).c_str(), S_IFREG | 0600, 0) == 0 || errno == EEXIST) return {};
   return fail_errno("cannot record a process in {}", dir_.string());
 }

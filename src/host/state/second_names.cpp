@@ -10,6 +10,7 @@
 #include "host/daemon/processes/client.h"
 #include "host/state/living_programs.h"
 #include "host/state/run_file.h"
+#include "host/state/run_ties.h"
 #include "host/state/state_dir.h"
 
 namespace farfence::host {
@@ -46,12 +47,27 @@ void remove_files_not_in(const fs::path& model, const fs::path& dir) {
   }
 }
 
-bool is_of_a_living_process(const fs::path& record) {
-  const Fd file(open(record.c_str(), O_RDONLY | O_CLOEXEC));
-  ClientRecord client{};
-  if (pread(file.get(), &client, sizeof client, offsetof(PartitionRecord, client)) < 0) return true;
-  const auto evictor = Task::find_evictor(client);
-  return !evictor || evictor->has_value();
+// A run may have only small processes, which have no records.
+bool is_of_a_living_run(const RunFile& file, const Places& places) {
+  const std::optional<RunRecord> run = file.read();
+  return run &&
+         (Task::find(run->founder).value_or(std::nullopt) || RunTies(places.socket).is_held(run->token));
+}
+
+// Whether living programs have files in `folder` that the state-dir lacks.
+bool has_what_is_lacking(const fs::path& folder, const Places& places) {
+  const auto is_lacking = [&](const fs::path& name) {
+    return !are_one_file(folder / name, places.state_dir / name);
+  };
+  const bool lacks_host = is_lacking(kHostRecordName);
+  const auto is_needed = [&](const fs::path& record) {
+    return (lacks_host || is_lacking(record.filename())) && StateDir::is_of_a_living_process(record);
+  };
+  if (std::ranges::any_of(StateDir::record_paths(folder), is_needed)) return true;
+  if (!lacks_host && std::ranges::none_of(RunFile::terms_in(folder), is_lacking)) return false;
+  return StateDir::has_living_process(folder) ||
+         std::ranges::any_of(RunFile::existing(folder).value_or(std::vector<RunFile>()),
+                             [&](const RunFile& file) { return is_of_a_living_run(file, places); });
 }
 
 }  // namespace
@@ -86,13 +102,7 @@ std::optional<SecondNames> SecondNames::to_go_back_to(const Places& places) {
       if (boot.founder != second->boot.founder || boot.incarnation > second->boot.incarnation || has_moved)
         return false;
     }
-    if (!StateDir::can_go_on_from(places, *second)) return false;
-    const auto is_lacking = [&](const fs::path& name) {
-      return !are_one_file(names.folder_ / name, places.state_dir / name);
-    };
-    return std::ranges::any_of(StateDir::record_paths(names.folder_), [&](const fs::path& record) {
-      return (is_lacking(kHostRecordName) || is_lacking(record.filename())) && is_of_a_living_process(record);
-    });
+    return has_what_is_lacking(names.folder_, places) && StateDir::can_go_on_from(places, *second);
   };
   if (SecondNames own(places.state_dir); are_needed(own)) return own;
   // A backup may have been put at another path, and the original deleted.

@@ -5,9 +5,11 @@
 #include <sys/stat.h>
 
 #include <regex>
+#include <thread>
 
 #include "crypto/key_agreement.h"
 #include "crypto/key_file.h"
+#include "host/daemon/processes/client.h"
 #include "host/state/living_programs.h"
 #include "host/state/second_names.h"
 
@@ -89,6 +91,19 @@ Result<RecordFile> map_record(Fd file) {
   });
 }
 
+// If the state-dir has been replaced, the last daemon and its successors have their marks on the old one
+// until they have let go of their descriptors.
+Result<bool> has_lasting_rival(int directory, const Key& secret, const Remains& remains) {
+  const std::vector<Fd> of_remains = remains.directories();
+  const auto look = [&] { return has_rival_daemon(directory, secret, of_remains); };
+  Result<bool> rival = look();
+  if (rival != true) return rival;
+  remains.await_exit();
+  for (const Instant deadline = clock_now() + 1s; (rival = look()) == true && clock_now() < deadline;)
+    std::this_thread::sleep_for(10ms);
+  return rival;
+}
+
 SocketPath socket_of(const Places& places) {
   std::error_code out_of_reach;
   return SocketPath::from(fs::weakly_canonical(fs::absolute(places.socket), out_of_reach).native());
@@ -147,6 +162,32 @@ Result<std::optional<FoundState>> StateDir::look_into(const fs::path& state_dir)
   found.has_second_names = (kept_up & channel::kSecondNames) != 0;
   found.has_records = std::ranges::any_of(fs::directory_iterator(state_dir), is_of_a_program);
   return found;
+}
+
+// If the key is lost, so is the proof. Living programs must then be told of, and not passed over.
+bool StateDir::is_of_host(const fs::path& state_dir, const fs::path& identity_dir) {
+  const Fd host(
+      ::open((state_dir / kHostRecordName).c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  Boot boot;
+  if (pread(host.get(), &boot, sizeof boot, offsetof(HostRecord, boot)) != sizeof boot) return false;
+  const auto key = read_key_file(identity_dir / kKeyName);
+  return key ? boot.founder == public_key_of(*key) : has_living_process(state_dir);
+}
+
+bool StateDir::is_part(const fs::directory_entry& entry) {
+  return entry.path().filename() == kHostRecordName || is_of_a_program(entry);
+}
+
+bool StateDir::is_of_a_living_process(const fs::path& record) {
+  const Fd file(::open(record.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  ClientRecord client{};
+  if (pread(file.get(), &client, sizeof client, offsetof(PartitionRecord, client)) < 0) return true;
+  const auto evictor = Task::find_evictor(client);
+  return !evictor || evictor->has_value();
+}
+
+bool StateDir::has_living_process(const fs::path& state_dir) {
+  return std::ranges::any_of(record_paths(state_dir), is_of_a_living_process);
 }
 
 void StateDir::discard(const fs::path& state_dir, const fs::path& identity_dir) {
@@ -218,7 +259,7 @@ Result<StateDir> StateDir::open(const Places& places, StandingMark mark) {
   FARFENCE_TRY(mark_as_daemon(directory, secret));
   const bool has_stood_by = mark.secret == secret && are_one_directory(mark.directory.get(), directory);
   mark = {};
-  const auto rival = has_stood_by ? false : has_rival_daemon(directory, secret);
+  const auto rival = has_stood_by ? false : has_lasting_rival(directory, secret, state.remains_);
   FARFENCE_TRY(rival);
   if (*rival) {
     return fail(

@@ -40,6 +40,12 @@ class StateDir {
   static Result<StateDir> open(const Places& places, StandingMark mark = {});
   // Nothing if it holds no state.
   static Result<std::optional<FoundState>> look_into(const std::filesystem::path& state_dir);
+  // Whether it holds a state that a daemon with that identity made. Anybody may have written what is there.
+  static bool is_of_host(const std::filesystem::path& state_dir, const std::filesystem::path& identity_dir);
+  static bool is_part(const std::filesystem::directory_entry& entry);
+  // These two are true of a process that cannot be examined.
+  static bool is_of_a_living_process(const std::filesystem::path& record);
+  static bool has_living_process(const std::filesystem::path& state_dir);
   // The partitions' records.
   static std::vector<std::filesystem::path> record_paths(const std::filesystem::path& state_dir);
   // Removes the state if it is that identity's, and not in use. Whatever else is in the directory stays.

@@ -218,7 +218,12 @@ Result<> ProcessTable::reopen_runs(std::vector<RecordedRun> recorded, std::span<
   for (Survivor& survivor : survivors) by_run.emplace(survivor.partition().client.run, &survivor);
   std::vector<std::shared_ptr<Run>> reopened;
   for (auto& [file, record, holders] : recorded) {
-    if (!record || (holders.empty() && !by_run.contains(record->token) && !runs_.is_tied(record->token))) {
+    auto founder =
+        record && record->spec.outlasts_exec != 0 && std::ranges::count(holders, record->founder) == 0
+            ? Task::find(record->founder).value_or(std::nullopt)
+            : std::nullopt;
+    if (!record ||
+        (holders.empty() && !founder && !by_run.contains(record->token) && !runs_.is_tied(record->token))) {
       file.remove();
       continue;
     }
@@ -227,6 +232,13 @@ Result<> ProcessTable::reopen_runs(std::vector<RecordedRun> recorded, std::span<
       auto task = Task::find(holder);
       FARFENCE_TRY(task);
       if (*task) FARFENCE_TRY(hold_run(std::move(**task), reopened.back()));
+    }
+    // The files that name holders have no second names. A lack of room for them must fail no start.
+    if (founder) std::ignore = hold_run(std::move(*founder), reopened.back());
+    for (auto [member, end] = by_run.equal_range(record->token); member != end; ++member) {
+      const int pid = member->second->partition().client.pid;
+      if (std::ranges::count(holders, pid, &ProcessId::pid) == 0)
+        std::ignore = hold_run(pid, reopened.back());
     }
   }
   for (Survivor& survivor : survivors) {

@@ -1,0 +1,113 @@
+"""Whatever is deleted from the state's place, or restored or planted there, the host's daemon starts."""
+
+import os
+import shutil
+import signal
+import sys
+from pathlib import Path
+
+import pytest
+
+import large_program
+from hosts.test_state_place import exposed, state_in_the_sockets_folder
+from local_cluster import execute, wait_until
+from record import PATIENCE
+from runs import ask, restart_host, shell, start_host, terms_of
+from stores.test_misplaced_pages import RIGHT
+
+__all__ = ["exposed"]
+
+# What takes the place of the link $0 to the state $1.
+INTRUDERS = {"a backup": "cp --archive $1 $0",
+             "a planted file": "mkdir $0; echo planted > $0/host",
+             "a pipe": "mkdir $0; mkfifo $0/host",
+             "a link to the host's file": "mkdir $0; ln --symbolic $1/host $0/host",
+             "a link to a disk": "ln --symbolic /proc $0"}
+
+
+def safe_place(rig):
+    return Path(f"{rig.socket().parent}-state")
+
+
+def intrude(rig, intruder):
+    state_in_the_sockets_folder(rig).unlink()
+    execute(["sh", "-ec", INTRUDERS[intruder], state_in_the_sockets_folder(rig), safe_place(rig)])
+
+
+def passes_check(rig):
+    return execute([*rig.command_of("host0"), "--check-config"], check=False).returncode == 0
+
+
+@pytest.mark.parametrize("intruder", INTRUDERS)
+def test_what_replaces_the_link_is_ignored(exposed, intruder):
+    assert start_host(exposed) is None
+    wait_until(lambda: exposed.successor("host0"), PATIENCE)  # One that starts would make the link again.
+    intrude(exposed, intruder)
+    assert ask(exposed.program, "2 3") == RIGHT
+    restart_host(exposed)
+    assert ask(exposed.program, "check") == RIGHT
+
+
+@pytest.mark.parametrize("intruder", [name for name in INTRUDERS if name != "a backup"])
+def test_nothing_that_is_planted_blocks_a_new_boot(exposed, intruder):
+    assert start_host(exposed) is None
+    exposed.reap(exposed.program)
+    exposed.kill("host0")
+    intrude(exposed, intruder)
+    shutil.rmtree(safe_place(exposed))
+    assert start_host(exposed) is None
+    assert (safe_place(exposed) / "host").is_file()
+
+
+def test_a_later_boot_in_the_sockets_folder_displaces_one_that_has_ended(exposed):
+    """A daemon with another socket leaves the state where it is, as 0.6.1 does."""
+    socket = exposed.socket()
+    assert start_host(exposed) is None
+    exposed.reap(exposed.program)
+    exposed.kill("host0")
+    state_in_the_sockets_folder(exposed).unlink()
+    assert start_host(exposed, socket=exposed.memory / "elsewhere/host.sock") is None
+    exposed.kill("host0")
+    later = (state_in_the_sockets_folder(exposed) / "host").stat().st_ino
+    assert start_host(exposed, socket=socket) is None
+    assert (safe_place(exposed) / "host").stat().st_ino == later
+
+
+@pytest.mark.parametrize("obstacle", ["mount -t tmpfs -o mode=700 none $0", "touch $0/file"])
+def test_the_check_fails_if_the_move_would(exposed, obstacle):
+    safe_place(exposed).mkdir(0o700)
+    assert passes_check(exposed)
+    execute(["sh", "-ec", obstacle, safe_place(exposed)])
+    try:
+        assert not passes_check(exposed)
+    finally:
+        execute(["sh", "-c", "umount $0; rm -f $0/file", safe_place(exposed)])
+    assert start_host(exposed) is None
+    assert ask(exposed.program, "check") == RIGHT
+
+
+@pytest.mark.parametrize("deleted", ["run-*", ""], ids=["its folder", "the whole state"])
+@pytest.mark.parametrize("attach", ["at-once", "late"])
+def test_a_run_keeps_its_deleted_terms(make_rig, attach, deleted):
+    rig = make_rig(donors=2, donor_mib=128)
+    service = shell(rig, "service", limit="6M", attach=attach)
+    terms = terms_of(rig, "service")
+    execute(["sh", "-ec", f"rm -r $0/{deleted}", rig.memory / "host0.state"])
+    for _ in range(2):
+        restart_host(rig)
+        assert terms_of(rig, "service") == terms
+        assert ask(service, "exec sh -c 'echo again; while read line; do eval \"$line\"; done'") == "again"
+
+
+@pytest.mark.parametrize("way", [signal.SIGKILL, signal.SIGUSR2], ids=["kill", "reload"])
+def test_a_successor_does_not_take_the_dying_daemon_for_a_rival(make_rig, way):
+    """The daemon of a large process takes long to let go of its descriptors."""
+    rig = make_rig(donors=2, donor_mib=128 << 10, unbacked=True)
+    program = rig.start([sys.executable, large_program.__file__], limit="8M")
+    assert ask(program, "map 100, write, write, write, write") == "ok"
+    wait_until(lambda: rig.successor("host0"), PATIENCE)
+    shutil.rmtree(rig.memory / "host0.state")
+    rig.replace_daemon("host0", way)
+    assert ask(program, "check") == "ok"
+    rig.check_takeovers()
+    assert "running already" not in rig.logs()["host0"] and os.path.exists(rig.memory / "host0.state/host")
