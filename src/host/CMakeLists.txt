@@ -78,7 +78,8 @@ add_library(farfence_pager STATIC
   replicas/repair.cpp
   replicas/routes.cpp
   replicas/surplus.cpp
-  state/records.cpp)
+  state/records.cpp
+  state/table_room.cpp)
 target_link_libraries(farfence_pager PUBLIC
   farfence_cache farfence_crypto farfence_room farfence_wire absl::btree absl::flat_hash_map absl::inlined_vector
   absl::node_hash_map)
@@ -146,6 +147,7 @@ add_library(farfence_host STATIC
   daemon/stalls/lock_holders.cpp
   daemon/stalls/stall_watch.cpp
   state/daemon_lock.cpp
+  state/holes.cpp
   state/living_programs.cpp
   state/remains.cpp
   state/run_file.cpp

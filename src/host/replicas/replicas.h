@@ -24,9 +24,7 @@ struct Replicas {
   // For extents that are about to be opened, after which the process will have so many. False if `state-dir`
   // lacks the room.
   [[nodiscard]] bool back(std::span<const Extent> ascending, size_t extents) {
-    table_room.claim(extents);
-    return table_room.suffices() && back_entries(record, ascending) &&
-           (extents > kManyExtents || back_versions(record, ascending));
+    return table_room.grant(ascending, extents);
   }
 
   // Gives `state-dir` back the versions of those extents in the range that are not open.
@@ -38,16 +36,18 @@ struct Replicas {
   }
 
   // A reader that maps the file fills its holes. Only while no extent is about to be opened.
-  void unback_unused() const {
-    if (has_filled_holes(file.get(), map.open_extents().size())) unback_closed(0, kArenaExtents);
+  void unback_unused() {
+    if (!table_room.has_surplus(map.open_extents().size())) return;
+    unback_closed(0, kArenaExtents);
+    table_room.unback_unused_entries();
   }
 
   Mapping mapping;
   Fd file;  // The record's.
   PartitionRecord& record;
-  TableRoom table_room{file.get()};
   ExtentMap map;
   Grants grants;
+  TableRoom table_room{file.get(), record, [this] { return map.tally().count_committed(); }};
 };
 
 struct ChildRecord {

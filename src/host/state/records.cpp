@@ -2,21 +2,16 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
-#include <sys/stat.h>
 
 #include "base/mapping.h"
 
 namespace farfence::host {
 namespace {
 
-bool all_runs_of(std::span<const Extent> ascending, const std::predicate<Extent, Extent> auto& succeeds) {
-  while (!ascending.empty()) {
-    const Extent first = ascending.front();
-    Extent end = first;
-    for (; !ascending.empty() && ascending.front() == end; ascending = ascending.subspan(1)) ++end;
-    if (!succeeds(first, end)) return false;
-  }
-  return true;
+void punch(int file, size_t start, size_t bytes) {
+  if (bytes != 0)
+    fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(start),
+              static_cast<off_t>(bytes));
 }
 
 }  // namespace
@@ -57,19 +52,13 @@ void unmap_versions(PartitionRecord& record, std::span<const Extent> ascending) 
   madvise(versions.data(), versions.size_bytes(), MADV_DONTNEED_LOCKED);
 }
 
-bool has_filled_holes(int file, size_t extents) {
-  const size_t needed =
-      offsetof(PartitionRecord, versions) + (extents * kExtentPages * sizeof(wire::Version));
-  struct stat status{};
-  return fstat(file, &status) == 0 && static_cast<size_t>(status.st_blocks) * S_BLKSIZE > needed;
+void unback_extents(int file, Extent first, Extent end) {
+  punch(file, offsetof(PartitionRecord, versions) + (first * kBytesOfVersions),
+        (end - first) * kBytesOfVersions);
 }
 
-void unback_extents(int file, Extent first, Extent end) {
-  constexpr off_t kBytesEach = kExtentPages * sizeof(wire::Version);
-  if (first == end) return;
-  fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-            static_cast<off_t>(offsetof(PartitionRecord, versions)) + (first * kBytesEach),
-            (end - first) * kBytesEach);
+void unback_groups(int file, size_t first, size_t end) {
+  punch(file, offsetof(PartitionRecord, extents) + (first * kBytesOfGroup), (end - first) * kBytesOfGroup);
 }
 
 }  // namespace farfence::host

@@ -139,7 +139,7 @@ struct PartitionRecord {
   // Part of each `checked_under`. It rises if those may not have been kept up, as by an earlier release.
   std::atomic<uint64_t> checks_voided;
   alignas(1024) MemberRecord member;
-  // Of `extents`. Never cleared.
+  // Of `extents`. Cleared only at a takeover, for a group that is all zeros.
   alignas(1024) std::array<std::atomic<bool>, kArenaExtents / kGroupExtents> groups_used;
   alignas(kPageBytes) std::array<ExtentRecord, kArenaExtents> extents;
   // The latest version that was sent. Zero: the page reads as zeros unless it is mapped or in the outbox.
@@ -152,7 +152,21 @@ struct PartitionRecord {
 };
 
 bool names_unknown_donor(const PartitionRecord& record, const HostRecord& host);
-inline constexpr size_t kRecordBytesOfExtent = sizeof(ExtentRecord) + (kExtentPages * sizeof(wire::Version));
+
+inline constexpr size_t kBytesOfGroup = kGroupExtents * sizeof(ExtentRecord);
+inline constexpr size_t kBytesOfVersions = kExtentPages * sizeof(wire::Version);  // Of one extent.
+
+// Calls `succeeds` with the first and the end of each run of neighbours, until it fails.
+bool all_runs_of(std::span<const Extent> ascending, const std::predicate<Extent, Extent> auto& succeeds) {
+  while (!ascending.empty()) {
+    const Extent first = ascending.front();
+    Extent end = first;
+    for (; !ascending.empty() && ascending.front() == end; ascending = ascending.subspan(1)) ++end;
+    if (!succeeds(first, end)) return false;
+  }
+  return true;
+}
+
 // A process with no more has all its versions backed from the start. See TableRoom for the others.
 inline constexpr size_t kManyExtents = 256;
 // These two are false if the file system is full.
@@ -163,7 +177,7 @@ inline constexpr size_t kManyExtents = 256;
 void unmap_versions(PartitionRecord& record, std::span<const Extent> ascending);
 // For extents whose versions are all zero. `file` is the record's.
 void unback_extents(int file, Extent first, Extent end);
-// Whether the file has memory for more versions than those of so many extents.
-bool has_filled_holes(int file, size_t extents);
+// For groups of entries that are not used.
+void unback_groups(int file, size_t first, size_t end);
 
 }  // namespace farfence::host

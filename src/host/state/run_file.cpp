@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "host/state/second_names.h"
+#include "host/state/table_room.h"
 
 namespace farfence::host {
 namespace {
@@ -42,7 +43,9 @@ Result<RunFile> RunFile::create(const fs::path& state_dir, uint64_t number, cons
   RunFile file(state_dir, number);
   if (mkdir(file.dir_.c_str(), 0700) == 0)
     file.terms_ = Fd(open((file.dir_ / kTermsName).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  if (file.terms_ && pwrite(file.terms_.get(), &record, sizeof record, 0) == sizeof record) {
+  OwedRoom room;
+  if (file.terms_ && room.ask(file.terms_.get(), kPageBytes) &&
+      pwrite(file.terms_.get(), &record, sizeof record, 0) == sizeof record) {
     SecondNames(state_dir).add(file.dir_.filename() / kTermsName);
     return file;
   }

@@ -12,6 +12,7 @@
 #include "host/daemon/processes/client.h"
 #include "host/state/living_programs.h"
 #include "host/state/second_names.h"
+#include "host/state/table_room.h"
 
 namespace farfence::host {
 namespace {
@@ -20,6 +21,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kRecordPrefix = "partition-";
 constexpr std::string_view kKeyName = "identity.key";
+constexpr size_t kHeadBytes = offsetof(PartitionRecord, extents);
 
 // Another way to write the same place. Empty if there is no link on the way to it.
 fs::path with_first_link_followed(const fs::path& path) {
@@ -302,8 +304,9 @@ Result<StateDir> StateDir::open(const Places& places, StandingMark mark) {
 
 Result<RecordFile> StateDir::new_record() const {
   Fd file(::open(dir_.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
-  if (!file || ftruncate(file.get(), sizeof(PartitionRecord)) != 0 ||
-      fallocate(file.get(), 0, 0, offsetof(PartitionRecord, extents)) != 0) {
+  OwedRoom room;
+  if (!file || ftruncate(file.get(), sizeof(PartitionRecord)) != 0 || !room.ask(file.get(), kHeadBytes) ||
+      fallocate(file.get(), 0, 0, kHeadBytes) != 0) {
     return fail_errno("cannot make a page table in {}", dir_.string());
   }
   return map_record(std::move(file));
@@ -340,6 +343,8 @@ Result<std::vector<RecordFile>> StateDir::existing_records() const {
     constexpr off_t kSize = sizeof(PartitionRecord);  // A later release's may be longer.
     if (!file || (lseek(file.get(), 0, SEEK_END) < kSize && ftruncate(file.get(), kSize) != 0))
       return fail_errno("cannot open {}", path.string());
+    static_assert(kHeadBytes == kPageBytes, "So a head with a hole names no process");
+    if (fallocate(file.get(), 0, 0, kHeadBytes) != 0 && errno == ENOSPC) continue;
     auto record = map_record(std::move(file));
     FARFENCE_TRY(record);
     records.push_back(std::move(*record));

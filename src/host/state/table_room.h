@@ -1,45 +1,63 @@
+// The host's one account of the room in `state-dir`.
+//
+// Every extent that is granted is owed its table of versions, which a large process takes only when it writes
+// there. Whatever else needs room asks here first, so that at every grant
+//   free room >= what all processes are owed
 #pragma once
 
-#include <sys/stat.h>
-#include <sys/vfs.h>
-
-#include <atomic>
+#include <bitset>
+#include <functional>
+#include <span>
 
 #include "host/state/records.h"
 
 namespace farfence::host {
 
-// A large process's extents get their tables of versions only when they are written. Until then the room is
-// left free in `state-dir`, and promised to nobody else.
-class TableRoom {
+// Room that is left free for its holder. Different ones are safe for different threads.
+class OwedRoom {
  public:
-  explicit TableRoom(int record_file) : file_(record_file) {}
-  TableRoom(const TableRoom&) = delete;
-  ~TableRoom() { owed_by_host -= owed_; }
+  OwedRoom() = default;
+  OwedRoom(const OwedRoom&) = delete;
+  ~OwedRoom() { set(0); }
 
-  // For all that the process has or is about to have. Tables that are made count twice until the next call.
-  void claim(size_t extents) {
-    int64_t owed = 0;
-    if (struct stat status{}; extents > kManyExtents && fstat(file_, &status) == 0) {
-      const size_t needed = offsetof(PartitionRecord, extents) + (extents * kRecordBytesOfExtent);
-      owed = std::max<int64_t>(static_cast<int64_t>(needed) - (status.st_blocks * S_BLKSIZE), 0);
-    }
-    owed_by_host += owed - std::exchange(owed_, owed);
-  }
-
-  // For all the host's claims.
-  [[nodiscard]] bool suffices() const {
-    struct statfs space{};
-    if (owed_by_host == 0 || fstatfs(file_, &space) != 0) return true;
-    const bool has_no_limit = space.f_blocks == 0;
-    return has_no_limit || std::cmp_greater_equal(space.f_bavail * space.f_bsize, owed_by_host.load());
-  }
+  // Fails with ENOSPC, and no change, unless the file system of `file` has that room beside what others are
+  // owed.
+  [[nodiscard]] bool ask(int file, uint64_t bytes);
+  // For less, or for what was granted before.
+  void set(uint64_t bytes);
 
  private:
-  static inline std::atomic<int64_t> owed_by_host = 0;
+  uint64_t bytes_ = 0;
+};
+
+// One process's part. Tables that are made count twice until the next call.
+class TableRoom {
+ public:
+  // `committed` counts its extents that are. They may be an earlier daemon's grants.
+  TableRoom(int record_file, PartitionRecord& record, std::function<size_t()> committed);
+
+  // For extents that are about to be opened, after which the process will have so many.
+  [[nodiscard]] bool grant(std::span<const Extent> ascending, size_t extents);
+  // It has, or still asks for, so many.
+  void claim(size_t extents);
+  // Whether the file may have memory that so many extents do not need, as when a reader has mapped it.
+  [[nodiscard]] bool has_surplus(size_t extents) const;
+  void unback_unused_entries();
+
+ private:
+  using Groups = std::bitset<kArenaExtents / kGroupExtents>;
+
+  // Negative if it has more than they need.
+  [[nodiscard]] int64_t lacking(size_t extents, const Groups& groups) const;
+  [[nodiscard]] uint64_t owed(size_t extents, const Groups& groups) const;
 
   const int file_;
-  int64_t owed_ = 0;
+  PartitionRecord& record_;
+  const std::function<size_t()> committed_;
+  Groups groups_;      // Whose entries are backed.
+  bool is_inherited_;  // The last daemon may have backed others.
+  size_t granted_ = 0;
+  OwedRoom owed_;
 };
 
 }  // namespace farfence::host

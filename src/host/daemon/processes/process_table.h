@@ -75,7 +75,8 @@ class ProcessTable final : public Processes, private Nursery {
     std::shared_ptr<Run> run;
     std::shared_ptr<ServedProcess> process;  // Once it is taken over, unless it is given up.
     Leftovers leftovers;
-    std::shared_future<bool> is_served;  // False if it has ended. Not ready while it is stuck.
+    std::shared_future<bool> is_served;  // False if it never is. Not ready while it is stuck.
+    std::string obstacle;                // Why this daemon cannot serve it at all.
 
     [[nodiscard]] const PartitionRecord& partition() const { return *record.mapping.as<PartitionRecord>(); }
   };

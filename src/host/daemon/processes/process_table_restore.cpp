@@ -1,5 +1,4 @@
 // A new daemon takes over what the last one left. It judges no run again, and kills only on proof.
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -13,6 +12,7 @@
 #include "base/thread_room.h"
 #include "host/daemon/processes/process_table.h"
 #include "host/daemon/processes/without_evictor.h"
+#include "host/state/holes.h"
 #include "host/state/numbering.h"
 
 namespace farfence::host {
@@ -23,27 +23,13 @@ constexpr size_t kTableBytes = size_t{1} << 30;  // Enough addresses for one pro
 // More would only wait for each other in the kernel.
 size_t restoring_threads() { return std::min(usable_cores(), 4U); }
 
-// A move to another file system makes holes of the parts that were backed, and are still zero.
-bool fill_holes(const RecordFile& stored) {
-  const PartitionRecord& record = *stored.mapping.as<PartitionRecord>();
-  const auto fill = [&](auto part) {
-    const off_t start = std::as_bytes(part).data() - stored.mapping.bytes().data();
-    return fallocate(stored.file.get(), 0, start, static_cast<off_t>(part.size_bytes())) == 0;
-  };
-  if (!fill(stored.mapping.bytes().first(offsetof(PartitionRecord, extents)))) return false;
-  size_t committed = 0;
-  const auto needs_versions = [&](const ExtentRecord& extent) {
-    return extent.committed && (++committed <= kManyExtents || extent.written);
-  };
-  for (Extent group = 0; group < kArenaExtents; group += kGroupExtents) {
-    if (!record.groups_used[group / kGroupExtents]) continue;
-    if (!fill(std::span(record.extents).subspan(group, kGroupExtents))) return false;
-    for (Extent first = group, end = group; first < group + kGroupExtents; first = ++end) {
-      while (end < group + kGroupExtents && needs_versions(record.extents[end])) ++end;
-      if (end != first &&
-          !fill(std::span(record.versions).subspan(first_page_of(first), first_page_of(end - first))))
-        return false;
-    }
+// Waits for as long as `state-dir` lacks the room. False if the process has ended.
+bool fill_holes(const ServedProcess& process, const std::function<void(std::string_view why)>& tell) {
+  const Replicas& replicas = *process.origin().replicas;
+  for (; !mend_versions(replicas.file.get(), replicas.record); std::this_thread::sleep_for(1s)) {
+    const auto evictor = Task::find_evictor(replicas.record.client);
+    if (evictor && !*evictor) return false;
+    tell("state-dir has no room for its page table");
   }
   return true;
 }
@@ -65,6 +51,22 @@ bool complete(Leftovers& leftovers, const ServedProcess& process, const Remains&
     if (evictor && (!*evictor || (*evictor)->is_ending())) return false;
     if (is_first_try) spdlog::error("cannot take over process {} yet: {}", client.pid, error);
   }
+}
+
+// As by a security module. That is no shortage of the daemon's, so another daemon would fare no better.
+bool is_forbidden(const Task& evictor, const channel::Ready& numbers) {
+  return std::ranges::any_of(
+      std::array{numbers.userfaultfd, numbers.channel, numbers.doorbell}, [&](int number) {
+        return !take_descriptor(evictor.pidfd, number) && (errno == EPERM || errno == EACCES);
+      });
+}
+
+// With this a process keeps its copies and its place in status, as one that is stuck does. It is never
+// served.
+Result<std::optional<RetakenClient>> stand_in_for(const ClientRecord& client, Result<ClientLink> blank) {
+  FARFENCE_TRY(blank);
+  blank->channel().members.evictor_inode = client.evictor_inode;
+  return RetakenClient{std::make_shared<Userfault>(client.ready.arena_address), std::move(*blank)};
 }
 
 // Begins the tasks in order.
@@ -109,7 +111,11 @@ Result<> ProcessTable::restore(
     FARFENCE_TRY(take_over(part, before_taking_over));
     serve_again(part);
   }
-  state_.note_examination();
+  const auto is_through = [](const Survivor& survivor) {
+    return !survivor.process ||
+           (survivor.obstacle.empty() && survivor.is_served.wait_for(0s) == std::future_status::ready);
+  };
+  if (std::ranges::all_of(*survivors, is_through)) state_.note_examination();
   rebuild(*survivors);
   for (RecordFile& record : ended) {
     Replicas replicas(std::move(record.mapping), std::move(record.file), services_.fleet);
@@ -157,10 +163,21 @@ void ProcessTable::serve_again(std::span<Survivor> survivors) const {
     if (!survivor.process) continue;
     const auto is_served = std::make_shared<std::promise<bool>>();
     survivor.is_served = is_served->get_future();
+    const auto tell = [run = survivor.run.get(), pid = survivor.process->pid()](std::string_view why) {
+      run->terms.on_refusal(channel::Refusal::host,
+                            fmt::format("process {} waits to be taken over: {}", pid, why));
+    };
+    if (!survivor.obstacle.empty()) {
+      tell(survivor.obstacle + "; allow that, and reload the daemon");
+      is_served->set_value(false);
+      continue;
+    }
     tasks.emplace_back([is_served, process = survivor.process, leftovers = std::move(survivor.leftovers),
+                        tell, may_have_holes = state_.may_have_been_changed(),
                         &remains = state_.remains()]() mutable {
       set_precedence(Precedence::serves_waiters);  // Those that are served already compete for the cores.
-      const bool lives = complete(leftovers, *process, remains);
+      const bool lives =
+          (!may_have_holes || fill_holes(*process, tell)) && complete(leftovers, *process, remains);
       if (lives) process->take_over(leftovers);
       is_served->set_value(lives);
     });
@@ -196,13 +213,15 @@ Result<std::vector<ProcessTable::Survivor>> ProcessTable::find_survivors(std::ve
     const ClientRecord& client = record.mapping.as<PartitionRecord>()->client;
     auto evictor = Task::find_evictor(client);
     if (!evictor) return fail("cannot take over process {}: {}", client.pid, evictor.error());
+    if (state_.may_have_been_changed()) mend_entries(record);
+    const PartitionRecord& partition = *record.mapping.as<PartitionRecord>();
+    const bool is_foreign = state_.may_have_been_changed() && names_unknown_donor(partition, state_.host());
     if (!*evictor) {
-      ended.push_back(std::move(record));
+      if (is_foreign) state_.remove_record(client);  // Any copies of this boot are freed as strays.
+      if (!is_foreign) ended.push_back(std::move(record));
       continue;
     }
-    const PartitionRecord& partition = *record.mapping.as<PartitionRecord>();
-    if (partition.latest_version > state_.host().last_version ||
-        (state_.may_have_been_changed() && names_unknown_donor(partition, state_.host()))) {
+    if (partition.latest_version > state_.host().last_version || is_foreign) {
       return fail(
           "the host's file in state-dir is older than the page table of process {}; bring the right one "
           "back, or end the programs and remove that directory",
@@ -256,10 +275,12 @@ Result<> ProcessTable::take_over(Survivor& survivor, const std::function<void()>
   RecordFile& record = survivor.record;
   Task& evictor = survivor.evictor;
   const ClientRecord client = survivor.partition().client;
-  if (state_.may_have_been_changed() && !fill_holes(record))
-    return fail_errno("state-dir cannot hold its page table");
   if (state_.may_have_been_changed()) ++record.mapping.as<PartitionRecord>()->checks_voided;
   auto retaken = retake(evictor, client.ready);
+  if (!retaken && is_forbidden(evictor, client.ready)) {
+    survivor.obstacle = retaken.error();
+    retaken = stand_in_for(client, new_link());
+  }
   FARFENCE_TRY(retaken);
   auto replicas =
       std::make_unique<Replicas>(std::move(record.mapping), std::move(record.file), services_.fleet);
