@@ -56,6 +56,11 @@ Result<> DaemonLock::check(const fs::path& path) {
   return directory ? check_is_ours(directory, path) : Result<>();
 }
 
+bool DaemonLock::guards(const fs::path& path) const {
+  std::error_code absent;
+  return fs::equivalent(fmt::format("/proc/self/fd/{}", file_.get()), path / kFileName, absent);
+}
+
 Result<DaemonLock> DaemonLock::take(const fs::path& path, Remains& remains) {
   std::error_code reported_by_open;
   fs::create_directories((path / "").parent_path().parent_path(), reported_by_open);

@@ -20,6 +20,8 @@ class DaemonLock {
   static Result<DaemonLock> take(const std::filesystem::path& path, Remains& remains);
 
   [[nodiscard]] int directory() const { return directory_.get(); }
+  // False once the directory or the file has been deleted or replaced.
+  [[nodiscard]] bool guards(const std::filesystem::path& path) const;
 
  private:
   Fd directory_;

@@ -37,7 +37,8 @@ bool give_name(const fs::path& file, const fs::path& name) {
   const fs::path draft = name.string() + ".new";
   mkdir(name.parent_path().c_str(), 0700);
   unlink(draft.c_str());
-  return link(file.c_str(), draft.c_str()) == 0 && rename(draft.c_str(), name.c_str()) == 0;
+  return linkat(AT_FDCWD, file.c_str(), AT_FDCWD, draft.c_str(), AT_SYMLINK_FOLLOW) == 0 &&
+         rename(draft.c_str(), name.c_str()) == 0;
 }
 
 void remove_files_not_in(const fs::path& model, const fs::path& dir) {
@@ -112,8 +113,8 @@ std::optional<SecondNames> SecondNames::to_go_back_to(const Places& places) {
   return std::nullopt;
 }
 
-void SecondNames::add(const fs::path& name) const {
-  if (is_ours()) give_name(state_dir_ / name, folder_ / name);
+void SecondNames::add(const fs::path& name, const fs::path& file) const {
+  if (is_ours()) give_name(file, folder_ / name);
 }
 
 void SecondNames::remove(const fs::path& name) const {
@@ -127,7 +128,8 @@ Result<> SecondNames::bring_back_to(const fs::path& state_dir) const {
   if (!first || first->boot.id != state().value_or(FoundState()).boot.id)
     remove_files_not_in(folder_, state_dir);
   for (const fs::path& name : files_of_state(folder_)) {
-    if (!give_name(folder_ / name, state_dir / name))
+    // Under a running daemon, a process or a run may have ended meanwhile.
+    if (!give_name(folder_ / name, state_dir / name) && access((folder_ / name).c_str(), F_OK) == 0)
       return fail_errno("running programs need the state in {}, which cannot be linked into {}",
                         folder_.string(), state_dir.string());
   }

@@ -1,5 +1,5 @@
 // Each file of the state has a second name, in .NAME.link beside the state-dir. Whatever deletes the state,
-// or replaces its files with a backup's, takes only their first names, which the next daemon gives back.
+// or replaces its files with a backup's, takes only their first names, which a daemon gives back.
 //
 // No start depends on them. They are missing where that folder cannot be made on the same mount, and an
 // earlier release does not keep them up.
@@ -21,7 +21,8 @@ class SecondNames {
   static std::optional<SecondNames> to_go_back_to(const Places& places);
 
   // For a file that has just been made in the state-dir, or for an entry there that is about to go.
-  void add(const std::filesystem::path& name) const;
+  void add(const std::filesystem::path& name) const { add(name, state_dir_ / name); }
+  void add(const std::filesystem::path& name, const std::filesystem::path& file) const;
   void remove(const std::filesystem::path& name) const;
 
   // These need the state's lock, and can be cut short at any step.

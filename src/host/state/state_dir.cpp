@@ -290,7 +290,7 @@ Result<StateDir> StateDir::open(const Places& places, StandingMark mark) {
   state.host().kept_up |= channel::kSecondNames | channel::kChecks;
   state.host().changed_at = last_change_in(places.state_dir);
   if (was_examined) state.note_examination();
-  const Custody custody = custody_of(places.state_dir);
+  const Custody custody = state.custody_ = custody_of(places.state_dir);
   state.host().custody.device = custody.device;
   std::atomic_ref(state.host().custody.inode) = custody.inode;
   state.host().boot = state.succession_.boot;
@@ -302,7 +302,30 @@ Result<StateDir> StateDir::open(const Places& places, StandingMark mark) {
   return state;
 }
 
+Result<> StateDir::mend() const {
+  if (custody_of(dir_) == custody_) return {};
+  const std::lock_guard lock(*mending_);
+  if (custody_of(dir_) == custody_) return {};
+  const auto found = look_into(dir_).value_or(std::nullopt);
+  if (found && found->boot.founder != succession_.boot.founder)
+    return fail("another host's state has taken the place of this one's in {}", dir_.string());
+  if (!state_lock_.guards(dir_)) {
+    Remains remains;
+    auto renewed = DaemonLock::take(dir_, remains);
+    FARFENCE_TRY(renewed);
+    FARFENCE_TRY(mark_as_daemon(renewed->directory(), succession_.daemon_secret));
+    state_lock_ = std::move(*renewed);
+  }
+  const SecondNames names(dir_);
+  if (names.state() && custody_of(names.folder()) == custody_) return names.bring_back_to(dir_);
+  return fail(
+      "the files in {} were deleted or replaced, and have no second names, so no other daemon could take "
+      "programs over; end them, and restart the daemon",
+      dir_.string());
+}
+
 Result<RecordFile> StateDir::new_record() const {
+  std::ignore = mend();
   Fd file(::open(dir_.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
   OwedRoom room;
   if (!file || ftruncate(file.get(), sizeof(PartitionRecord)) != 0 || !room.ask(file.get(), kHeadBytes) ||
@@ -316,13 +339,22 @@ fs::path StateDir::path_of(const ClientRecord& client) const {
   return dir_ / fmt::format("{}{}", kRecordPrefix, client.evictor_inode);
 }
 
+// The second name comes first, since a file that has lost its only name can get no other.
 Result<> StateDir::name_record(int file, const ClientRecord& client) const {
-  const std::string unnamed = fmt::format("/proc/self/fd/{}", file);
-  if (linkat(AT_FDCWD, unnamed.c_str(), AT_FDCWD, path_of(client).c_str(), AT_SYMLINK_FOLLOW) != 0) {
-    return fail_errno("cannot save a page table in {}", dir_.string());
-  }
-  SecondNames(dir_).add(path_of(client).filename());
-  return {};
+  const fs::path unnamed = fmt::format("/proc/self/fd/{}", file);
+  const fs::path path = path_of(client);
+  const auto give_name = [&] {
+    return linkat(AT_FDCWD, unnamed.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) == 0;
+  };
+  std::ignore = mend();
+  const SecondNames names(dir_);
+  names.add(path.filename(), unnamed);
+  if (give_name()) return {};
+  if (errno == ENOENT) std::ignore = mend();
+  if (std::error_code absent; fs::equivalent(unnamed, path, absent) || give_name()) return {};
+  auto failure = fail_errno("cannot save a page table in {}", dir_.string());
+  names.remove(path.filename());
+  return failure;
 }
 
 void StateDir::remove_record(const ClientRecord& client) const {

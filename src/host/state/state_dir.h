@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "base/fd.h"
@@ -71,6 +72,10 @@ class StateDir {
   // In its place. Later daemons then take the state for what it is: a copy that was made in use.
   void note_outdated() const { std::atomic_ref(host().custody.inode) = UINT64_MAX; }
 
+  // Puts the files back from their second names, if they have been deleted or replaced since the start. Even
+  // if that fails, there is a directory for new ones. Safe for any thread, as are those below.
+  Result<> mend() const;
+
   // A partition's record has no name, and so vanishes with the daemon, until its process is known.
   [[nodiscard]] Result<RecordFile> new_record() const;
   [[nodiscard]] Result<> name_record(int file, const ClientRecord& client) const;
@@ -82,7 +87,9 @@ class StateDir {
   [[nodiscard]] std::filesystem::path path_of(const ClientRecord& client) const;
 
   std::filesystem::path dir_;
-  DaemonLock state_lock_;
+  Custody custody_;
+  std::unique_ptr<std::mutex> mending_ = std::make_unique<std::mutex>();
+  mutable DaemonLock state_lock_;
   DaemonLock identity_lock_;
   Remains remains_;
   Succession succession_;

@@ -12,7 +12,7 @@ import large_program
 from hosts.test_state_place import exposed, state_in_the_sockets_folder
 from local_cluster import execute, wait_until
 from record import PATIENCE
-from runs import ask, restart_host, shell, start_host, terms_of
+from runs import ask, remove_second_names, restart_host, shell, start_host, terms_of
 from stores.test_misplaced_pages import RIGHT
 
 __all__ = ["exposed"]
@@ -111,3 +111,57 @@ def test_a_successor_does_not_take_the_dying_daemon_for_a_rival(make_rig, way):
     assert ask(program, "check") == "ok"
     rig.check_takeovers()
     assert "running already" not in rig.logs()["host0"] and os.path.exists(rig.memory / "host0.state/host")
+
+
+# For each line it forks a child, which reads the memory and stays.
+FORKER = """
+import mmap, os, signal, sys
+memory = mmap.mmap(-1, 16 << 20, flags=mmap.MAP_PRIVATE)
+memory[::4096] = expected = b"x" * 4096
+children = []
+def check(*_):
+    os._exit(memory[::4096] != expected)
+signal.signal(signal.SIGUSR1, check)
+for line in sys.stdin:
+    if line == "fork\\n":
+        children.append(os.fork())
+        while children[-1] == 0:
+            signal.pause()
+        print("forked", flush=True)
+    else:
+        print([os.kill(child, signal.SIGUSR1) or os.waitpid(child, 0)[1] for child in children], flush=True)
+"""
+# To the state $0.
+MISHAPS = {"deleted": "rm -r $0", "emptied": "rm -r $0/*", "without its runs": "rm -r $0/run-*",
+           "replaced": "cp --archive $0 $0.old; rm -r $0; mv $0.old $0"}
+
+
+def start_forker(rig):
+    forker = rig.start([sys.executable, "-c", FORKER], limit="8M", attach="at-once")
+    assert ask(forker, "fork") == "forked"
+    return forker
+
+
+@pytest.mark.parametrize("mishap", MISHAPS)
+def test_children_and_new_runs_need_no_restart(make_rig, mishap):
+    rig = make_rig(donors=2, donor_mib=256)
+    forker = start_forker(rig)
+    for _ in range(3):
+        execute(["sh", "-ec", MISHAPS[mishap], rig.memory / "host0.state"])
+        assert ask(forker, "fork") == "forked"
+        execute(["sh", "-c", MISHAPS[mishap], rig.memory / "host0.state"], check=False)
+        newcomer = shell(rig, "newcomer", attach="at-once")
+    rig.replace_daemon("host0")
+    assert ask(forker, "check") == "[0, 0, 0, 0]"
+    assert ask(newcomer, "/bin/echo served") == "served"
+    rig.check_takeovers()
+
+
+def test_with_both_names_gone_children_live_and_new_runs_are_refused(make_rig):
+    rig = make_rig(donors=2, donor_mib=256)
+    forker = start_forker(rig)
+    remove_second_names(rig.memory / "host0.state")
+    shutil.rmtree(rig.memory / "host0.state")
+    assert ask(forker, "fork") == "forked"
+    assert "have no second names" in rig.run(["true"], check=False).stderr
+    assert ask(forker, "check") == "[0, 0]"

@@ -57,7 +57,8 @@ def test_small_processes_and_new_ones_leave_what_is_owed(make_rig, tmpfs, histor
     assert [ask(other, "all") for other in others] == ["refused"] * len(others)
     for _ in range(8):
         rig.start(["sleep", "1000"], attach="at-once")
-    assert ask(creditor, "write") == "ok"
+    for program in *others, creditor:
+        assert ask(program, "write") == "ok"
 
 
 def test_a_large_process_needs_no_room_to_be_taken_over(make_rig, tmpfs):

@@ -106,11 +106,28 @@ tl::expected<std::shared_ptr<Run>, Refused> Admission::found(RunRecord record, i
   const auto founder = Task::process(pid).map_error(as(Refusal::host));
   FARFENCE_TRY(founder);
   record.founder = founder->id();
-  constexpr int kTries = 2000;
-  for (int tries = 1;; ++tries, std::this_thread::sleep_for(1ms)) {
-    const bool settled = !processes_.has_ends_to_tend();
-    auto run = open(record);
-    if (run || settled || tries == kTries) return run;
+  auto run = open(record);
+  if (!run) await_ends([&] { return (run = open(record)).has_value(); });
+  return run;
+}
+
+// Waits for the runs that have ended by now to give back what they had reserved, however slow the daemon is,
+// and then briefly for other ends. It counts steps, so a pause uses none of its patience up.
+void Admission::await_ends(absl::FunctionRef<bool()> is_content) const {
+  int steps_for_runs = 60'000;  // A thread that is stuck in the kernel could keep one for ever.
+  int steps_for_others = 2000;
+  std::vector<std::weak_ptr<Run>> ended;
+  for (const auto& run : runs_.all()) {
+    const CacheRun::Holding holding = run->cache->holding();
+    const bool has_reserved =
+        holding.promised + holding.headroom + runs_.spec_of(*run).reserve_room_bytes != 0;
+    if (has_reserved && processes_.has_ended(*run)) ended.push_back(run);
+  }
+  for (;; std::this_thread::sleep_for(1ms)) {
+    std::erase_if(ended, [](const auto& run) { return run.expired(); });
+    const bool goes_on =
+        ended.empty() ? processes_.has_ends_to_tend() && --steps_for_others > 0 : --steps_for_runs > 0;
+    if (is_content() || !goes_on) return;
   }
 }
 
@@ -164,6 +181,7 @@ Admission::Verdict Admission::complete(const std::shared_ptr<Run>& run) {
   FARFENCE_TRY(reserve_room(*run, runs_.spec_of(*run)));
   FARFENCE_TRY(
       await_reservation(*run, run->cache->holding().reserved != 0).map_error(as(Refusal::reservation)));
+  FARFENCE_TRY(processes_.mend_state().map_error(as(Refusal::host)));
   FARFENCE_TRY(runs_.grant(*run, runs_.spec_of(*run)).map_error(as(Refusal::host)));
   FARFENCE_TRY(processes_.hold_run(run->record.founder.pid, run).map_error(as(Refusal::host)));
   run->admitted = true;
@@ -229,8 +247,7 @@ Admission::Verdict Admission::reserve_room(Run& run, const channel::RunSpec& spe
   const SharedRoom& room = run.terms.room;
   const uint64_t before = room_.report(*room).held;
   if (room_of(spec).extents() <= before) return {};
-  for (const Instant end = clock_now() + 2s; processes_.has_ends_to_tend() && clock_now() < end;)
-    std::this_thread::sleep_for(1ms);
+  await_ends([] { return false; });
   FARFENCE_TRY(ask_for_room(run, spec).map_error(as(Refusal::limit)));
   for (;; std::this_thread::sleep_for(500us)) {
     const Reservations::Report report = room_.report(*room);

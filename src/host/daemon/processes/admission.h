@@ -2,6 +2,8 @@
 // restart judge nothing. docs/architecture.md, "Runs", has the rules.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "host/daemon/bell.h"
 #include "host/daemon/cache_change.h"
 #include "host/daemon/processes/memory_cgroups.h"
@@ -64,6 +66,7 @@ class Admission {
   using Verdict = tl::expected<void, Refused>;
 
   tl::expected<std::shared_ptr<Run>, Refused> found(RunRecord record, int pid);
+  void await_ends(absl::FunctionRef<bool()> is_content) const;
   tl::expected<std::shared_ptr<Run>, Refused> open(RunRecord record);
   tl::expected<std::shared_ptr<Run>, Refused> open_with(RunRecord record, uint64_t configured_bytes);
   Verdict complete(const std::shared_ptr<Run>& run);

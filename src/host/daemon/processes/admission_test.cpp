@@ -62,6 +62,8 @@ class Daemon final : public RunProcesses {
     return runs.add_holder(*run, run->record.founder).map([](bool) {});
   }
   [[nodiscard]] bool has_ends_to_tend() const override { return false; }
+  [[nodiscard]] bool has_ended(const Run& /*run*/) const override { return false; }
+  Result<> mend_state() override { return {}; }
   [[nodiscard]] std::vector<int> pids_of(const Run& /*run*/) const override { return {}; }
 
   void end_founder(const channel::RunToken& token) {

@@ -27,7 +27,11 @@ Result<> ProcessTable::hold_run(int pid, std::shared_ptr<Run> run) {
 
 Result<> ProcessTable::hold_run(Task process, std::shared_ptr<Run> run) {
   const ProcessId holder = process.id();
-  const Result<bool> is_new = runs_.add_holder(*run, holder);
+  Result<bool> is_new = runs_.add_holder(*run, holder);
+  if (!is_new) {
+    std::ignore = state_.mend();
+    is_new = runs_.add_holder(*run, holder);
+  }
   FARFENCE_TRY(is_new);
   if (!*is_new) return {};
   return watch({.pidfd = std::move(process.pidfd), .run = run, .holder = holder}).or_else([&](const auto&) {
@@ -123,6 +127,16 @@ void ProcessTable::tend(const std::function<void()>& meanwhile) {
 bool ProcessTable::has_ends_to_tend() const {
   return restoring_ || services_tender_.has_ends() || batch_tender_.has_ends() ||
          services_.ending.use_count() > 1;
+}
+
+bool ProcessTable::has_ended(const Run& run) const {
+  if (!run.admitted || runs_.is_tied(run.record.token)) return false;
+  if (const auto founder = Task::find(run.record.founder); !founder || *founder) return false;
+  const std::lock_guard lock(mutex_);
+  return std::ranges::none_of(std::views::values(watched_), [&](const Watched& watched) {
+    return (watched.process ? watched.process->origin().run : watched.run).get() == &run &&
+           !watched.pidfd.readable();
+  });
 }
 
 void ProcessTable::on_ended(int pidfd) {

@@ -30,6 +30,8 @@ class ProcessTable final : public Processes, private Nursery {
                    const std::function<void(int pid, const std::shared_ptr<Run>&)>& before_taking_over);
 
   Result<> hold_run(int pid, std::shared_ptr<Run> run) override;
+  [[nodiscard]] bool has_ended(const Run& run) const override;
+  Result<> mend_state() override { return state_.mend(); }
   [[nodiscard]] std::vector<int> pids_of(const Run& run) const override;
   Result<std::shared_ptr<ServedProcess>> start_new(std::shared_ptr<Run> run, Fd userfaultfd, ClientLink link,
                                                    uint64_t arena_address, int pid) override;

@@ -49,6 +49,10 @@ class RunProcesses {
   virtual Result<> hold_run(int pid, std::shared_ptr<Run> run) = 0;
   // Whether some process may have ended whose frames and run are still held.
   [[nodiscard]] virtual bool has_ends_to_tend() const = 0;
+  // Whether all its processes have, so that it will close as soon as the daemon has cleared them away.
+  [[nodiscard]] virtual bool has_ended(const Run& run) const = 0;
+  // Fails if no later daemon could find the record of a new run.
+  virtual Result<> mend_state() = 0;
   // Those that are paged. The first has most of the cache, reserved or held.
   [[nodiscard]] virtual std::vector<int> pids_of(const Run& run) const = 0;
 };
