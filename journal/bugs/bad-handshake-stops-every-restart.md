@@ -8,6 +8,6 @@ Looking for more of the kind, we found that a process could do the same by repla
 **Fix.** Attaching checks the address, and that the daemon may take the evictor's descriptors. A channel that cannot be mapped counts as replaced, which kills only its process.
 A process whose page map cannot be read waits alone, and is tried again each second.
 
-**What is left.** A daemon still exits if the kernel forbids it one process's descriptors, as a security module could after that process has attached. Without them it can neither serve the process nor prove it dead. This was read, not run.
+A process whose descriptors the kernel forbids [waits alone too](forbidden-descriptors-end-the-daemon.md).
 
 **Tests.** `test_an_arena_beyond_the_address_space_is_refused` and `test_a_channel_that_cannot_be_mapped_costs_only_its_process`, which fail on 0.6.0.

@@ -46,3 +46,17 @@ A state that was renamed, brought back, and then chosen by `state-dir` also pass
 A [successor](../successor.md) that kept the records open would save none of the first kind, since the backup is written into those same files.
 
 **Tests.** `tests/faults/hosts/test_second_names.py`. The older tests of this bug now remove the second names first. So does `test_such_a_program_keeps_its_pages`, which is still expected to fail.
+
+## A third attempt
+
+Two more kinds of mishap now cost no program its life. Both are tested in `tests/faults/hosts/test_overwritten_state.py`.
+
+- A backup that is written into the files has no page table of a younger program, so only the host's file was in the way. That now [has a spare](old-backup-goes-unnoticed.md).
+- A `state-dir` that is a mount of its own has its second names inside, in `.link`. They outlast `rm -r DIR/*` and `cp -a BACKUP/* DIR`, but not a command that takes hidden files too.
+
+We also tried making the files immutable, and append-only. On tmpfs either flag refused `cp`, `dd` and `rm`, while stores through the daemon's mapping went on.
+But each also refused the daemon's own `fallocate` and `link`, and a later `open` for writing. So the flag would be off for a moment at every `munmap`, no earlier release could take over after a kill, and the manual's advice to remove a state would fail. We did not build it.
+
+The second page table in each process is still not built.
+
+**What is left.** A program is lost if an older copy of its own page table is written into that file, or if both names of its files are deleted or replaced.

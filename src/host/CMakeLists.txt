@@ -153,6 +153,7 @@ add_library(farfence_host STATIC
   state/run_file.cpp
   state/run_ties.cpp
   state/second_names.cpp
+  state/spare_record.cpp
   state/state_dir.cpp
   state/state_place.cpp
   state/succession.cpp)

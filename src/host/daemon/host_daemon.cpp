@@ -27,6 +27,7 @@
 #include "host/daemon/stalls/lock_holders.h"
 #include "host/daemon/stalls/stall_watch.h"
 #include "host/fleet/discovery.h"
+#include "host/state/spare_record.h"
 #include "members/members_file.h"
 #include "net/address.h"
 #include "net/resolver.h"
@@ -177,9 +178,11 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                       std::bind_front(&MemoryCgroups::await_room, &cgroups),
                       std::bind_front(&MemoryCgroups::check, &cgroups));
   fleet.set_own_address(*operators_port ? (*operators_port)->address() : options.listen);
+  SpareRecord spare(options.state_dir, state.host());
   const auto watcher =
       keep_ticking("fleet", fleet_bell, (*port)->fd(), [&, announced = uint64_t{0}]() mutable {
         const VitalStep step;
+        FARFENCE_CHECK(!spare.sees_a_backup());
         while (const auto reply = (*port)->receive())
           fleet.on_reply(reply->from, reply->message, reply->arrived.value_or(clock_now()));
         link.set_framing(caller.framing());
@@ -189,6 +192,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
           processes.on_fleet_change();
           note_donors(fleet, members);
         }
+        spare.update(announced);
         return std::min(due, (*port)->next_due());
       });
   const auto controller = keep_ticking("controller", controller_bell, -1, [&] {
@@ -214,6 +218,8 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
     cgroups.take_in({pid, cache_of(run)});
   }));
 
+  spare.vouch();
+  fleet_bell.ring();
   options.drop_outdated_changes();
   AttachWaits waits(socket->get());
   RoomLine room_line([&](Reservations::Size size) { return fleet.reservations.outlook(size); });

@@ -70,6 +70,7 @@ struct HostRecord {
   std::atomic<uint64_t> configured_copies;  // The room on donors that configured reservations hold.
   // What `changed_at` was when a daemon last found that the records fit this one, and had no holes.
   std::atomic<Duration> examined_at;
+  std::atomic<uint64_t> edition;  // Of `donors`. See SpareRecord.
   alignas(kPageBytes) std::array<DonorRecord, kMaxDonors> donors;
   // The file's ctime when a daemon last took up the book. A daemon's own stores leave that as it is.
   std::atomic<Duration> changed_at;

@@ -18,6 +18,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::string_view kInnerName = ".link";
+
 // The host's comes last, since it says which of two states is the later.
 std::vector<fs::path> files_of_state(const fs::path& dir) {
   std::vector<fs::path> names = RunFile::terms_in(dir);
@@ -76,7 +78,10 @@ bool has_what_is_lacking(const fs::path& folder, const Places& places) {
 SecondNames::SecondNames(const fs::path& state_dir) {
   std::error_code out_of_reach;
   state_dir_ = (fs::weakly_canonical(fs::absolute(state_dir), out_of_reach) / "").parent_path();
-  folder_ = state_dir_.parent_path() / fmt::format(".{}.link", state_dir_.filename().string());
+  const fs::path parent = state_dir_.parent_path();
+  folder_ = mount_of(state_dir_) == mount_of(parent)
+                ? parent / fmt::format(".{}.link", state_dir_.filename().string())
+                : state_dir_ / kInnerName;
 }
 
 bool SecondNames::is_ours() const {
@@ -140,6 +145,8 @@ Result<> SecondNames::bring_back_to(const fs::path& state_dir) const {
 
 // No record may lie beside the file of another boot's host, so those that are left over go first.
 void SecondNames::match_state() const {
+  if (std::error_code ignored; folder_ != state_dir_ / kInnerName)
+    fs::remove_all(state_dir_ / kInnerName, ignored);  // The state has been moved from a mount of its own.
   mkdir(folder_.c_str(), 0700);
   if (is_ours()) {
     if (!are_one_file(folder_ / kHostRecordName, state_dir_ / kHostRecordName)) remove(kHostRecordName);

@@ -1,8 +1,9 @@
-// Each file of the state has a second name, in .NAME.link beside the state-dir. Whatever deletes the state,
-// or replaces its files with a backup's, takes only their first names, which a daemon gives back.
+// Each file of the state has a second name, in .NAME.link beside the state-dir, or in .link inside one that
+// is a mount of its own. Whatever deletes the state, or replaces its files with a backup's, takes only their
+// first names, which a daemon gives back.
 //
-// No start depends on them. They are missing where that folder cannot be made on the same mount, and an
-// earlier release does not keep them up.
+// No start depends on them. They are missing where that folder cannot be made, and 0.6.1 does not keep them
+// up.
 #pragma once
 
 #include <filesystem>
@@ -33,10 +34,10 @@ class SecondNames {
 
   [[nodiscard]] std::optional<FoundState> state() const;
   [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
-
- private:
+  // The folder exists, and no other user can reach into it.
   [[nodiscard]] bool is_ours() const;
 
+ private:
   std::filesystem::path state_dir_;
   std::filesystem::path folder_;
 };

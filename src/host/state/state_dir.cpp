@@ -12,6 +12,7 @@
 #include "host/daemon/processes/client.h"
 #include "host/state/living_programs.h"
 #include "host/state/second_names.h"
+#include "host/state/spare_record.h"
 #include "host/state/table_room.h"
 
 namespace farfence::host {
@@ -65,12 +66,6 @@ bool is_record(const fs::directory_entry& entry) {
 bool is_of_a_program(const fs::directory_entry& entry) {
   static const std::regex run("run-[0-9]+");
   return is_record(entry) || std::regex_match(entry.path().filename().string(), run);
-}
-
-Custody custody_of(const fs::path& state_dir) {
-  struct stat status{};
-  stat((state_dir / kHostRecordName).c_str(), &status);
-  return {.device = status.st_dev, .inode = status.st_ino};
 }
 
 bool are_one_directory(int one, int other) {
@@ -176,6 +171,12 @@ bool StateDir::is_of_host(const fs::path& state_dir, const fs::path& identity_di
   return key ? boot.founder == public_key_of(*key) : has_living_process(state_dir);
 }
 
+Custody StateDir::custody_of(const fs::path& state_dir) {
+  struct stat status{};
+  stat((state_dir / kHostRecordName).c_str(), &status);
+  return {.device = status.st_dev, .inode = status.st_ino};
+}
+
 bool StateDir::is_part(const fs::directory_entry& entry) {
   return entry.path().filename() == kHostRecordName || is_of_a_program(entry);
 }
@@ -211,7 +212,7 @@ Result<> StateDir::check(const Places& places) {
   FARFENCE_TRY(DaemonLock::check(places.identity_dir));
   FARFENCE_TRY(DaemonLock::check(places.state_dir));
   FARFENCE_TRY(check_cannot_be_renamed(places.state_dir));
-  if (SecondNames::to_go_back_to(places)) return {};
+  if (SpareRecord::is_needed(places) || SecondNames::to_go_back_to(places)) return {};
   FARFENCE_TRY(plan(places, [](const fs::path&) -> Result<Key> { return random_value<Key>(); }));
   return {};
 }
@@ -251,6 +252,7 @@ Result<StateDir> StateDir::open(const Places& places, StandingMark mark) {
   StateDir state;
   state.dir_ = places.state_dir;
   FARFENCE_TRY(state.lock(places));
+  if (SpareRecord::is_needed(places)) FARFENCE_TRY(SpareRecord::write_back(places.state_dir));
   if (const auto kept = SecondNames::to_go_back_to(places))
     FARFENCE_TRY(kept->bring_back_to(places.state_dir));
   auto succession = plan(places, create_key_file);
@@ -300,6 +302,11 @@ Result<StateDir> StateDir::open(const Places& places, StandingMark mark) {
   FARFENCE_TRY(note_start(places, state.succession_.boot).or_else([&](const auto&) { state.note_stop(); }));
   if (!state.succession_.warning.empty()) spdlog::warn(state.succession_.warning);
   return state;
+}
+
+void StateDir::note_outdated() const {
+  SpareRecord::remove(dir_);
+  std::atomic_ref(host().custody.inode) = UINT64_MAX;
 }
 
 Result<> StateDir::mend() const {

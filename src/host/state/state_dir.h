@@ -43,6 +43,7 @@ class StateDir {
   static Result<std::optional<FoundState>> look_into(const std::filesystem::path& state_dir);
   // Whether it holds a state that a daemon with that identity made. Anybody may have written what is there.
   static bool is_of_host(const std::filesystem::path& state_dir, const std::filesystem::path& identity_dir);
+  static Custody custody_of(const std::filesystem::path& state_dir);
   static bool is_part(const std::filesystem::directory_entry& entry);
   // These two are true of a process that cannot be examined.
   static bool is_of_a_living_process(const std::filesystem::path& record);
@@ -70,7 +71,7 @@ class StateDir {
   // The daemon's last act. The directory may then be moved to another file system.
   void note_stop() const { std::atomic_ref(host().custody.inode) = 0; }
   // In its place. Later daemons then take the state for what it is: a copy that was made in use.
-  void note_outdated() const { std::atomic_ref(host().custody.inode) = UINT64_MAX; }
+  void note_outdated() const;
 
   // Puts the files back from their second names, if they have been deleted or replaced since the start. Even
   // if that fails, there is a directory for new ones. Safe for any thread, as are those below.

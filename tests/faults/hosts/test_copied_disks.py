@@ -208,7 +208,9 @@ def test_an_old_state_that_is_written_under_a_running_daemon_is_not_served(rig):
 
 @pytest.mark.parametrize("backup_lacks", ["versions", "a donor"])
 def test_a_backup_over_the_hosts_record_in_use_has_no_write_dropped(rig, backup_lacks):
+    """There is no spare to write back."""
     rig.await_health()
+    remove_second_names(rig.state("host0"))
     record = rig.state("host0") / "host"
     backup = record.read_bytes()
     if backup_lacks == "a donor":

@@ -99,7 +99,7 @@ def test_names_that_were_left_behind_do_not_outweigh_a_later_state(rig):
 
 def test_they_keep_no_memory_of_programs_that_have_ended(rig):
     rig.reap(shell(rig, "short", attach="at-once"))
-    wait_until(lambda: [file.name for file in store.second_name(rig.state("host0")).iterdir()] == ["host"])
+    wait_until(lambda: sorted(os.listdir(store.second_name(rig.state("host0")))) == ["host", "spare"])
 
 
 def test_a_state_is_moved_to_a_new_mount_at_the_same_path(rig):

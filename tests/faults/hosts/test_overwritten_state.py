@@ -1,0 +1,93 @@
+"""A backup is written into the files of a host's state themselves, so both their names have it."""
+
+import contextlib
+import os
+import shutil
+import signal
+import sys
+
+import pytest
+
+from hosts.test_copied_disks import MARKER
+from hosts.test_copied_disks import RIGHT as MARKED
+from local_cluster import execute, wait_until
+from record import PATIENCE
+from runs import ask, next_line, restart_host, start_host, tell
+from stores.test_full_tmpfs import tmpfs
+from stores.test_misplaced_pages import RIGHT, writer
+
+__all__ = ["tmpfs"]
+
+PAGE = 4096
+
+
+def state_of(rig):
+    return rig.memory / "host0.state"
+
+
+@pytest.mark.parametrize("daemon", ["runs", "is down"])
+@pytest.mark.parametrize("backup_is", ["of an earlier boot", "older than a donor", "older than the program"])
+def test_a_younger_program_keeps_its_pages(make_rig, backup_is, daemon):
+    rig = make_rig(donors=2, donor_mib=128)
+    backup = rig.memory / "backup"
+    execute(["cp", "--recursive", state_of(rig), backup])
+    if backup_is == "of an earlier boot":
+        rig.restart("host0", empty=True)
+    elif backup_is == "older than a donor":
+        rig.add_donor(512)
+    rig.await_health()
+    program = writer(rig, 0, "1 1", "2 1")
+    wait_until(lambda: rig.successor("host0"), PATIENCE)
+    if daemon == "is down":
+        rig.kill("host0")
+    rig.expect_takeover("host0")
+    execute(["cp", backup / "host", state_of(rig)])
+    if daemon == "is down":
+        execute([*rig.command_of("host0"), "--check-config"])
+        assert start_host(rig) is None
+    assert ask(program, "3 1") == RIGHT
+    restart_host(rig)
+    rig.restart("donor0", empty=True)
+    assert ask(program, "check") == RIGHT
+
+
+@pytest.mark.parametrize("mishap", ["rm -r $1/*", "cp --archive $0/* $1"], ids=["emptied", "copied over"])
+def test_a_state_dir_that_is_a_mount_of_its_own_has_second_names(make_rig, tmpfs, mishap):
+    rig = make_rig(donors=2, donor_mib=128)
+    execute(["mount", "-t", "tmpfs", "-o", "mode=700", "none", tmpfs])
+    rig.kill("host0")
+    shutil.rmtree(state_of(rig))
+    assert start_host(rig, state_dir=tmpfs) is None
+    rig.await_health()
+    older = writer(rig, 0, "1 1")
+    execute(["cp", "--archive", tmpfs, rig.memory / "backup"])
+    assert ask(older, "2 3") == RIGHT
+    younger = writer(rig, 0, "3 1")
+    rig.kill("host0")
+    execute(["sh", "-ec", mishap, rig.memory / "backup", tmpfs])
+    assert start_host(rig) is None
+    assert [ask(program, "check") for program in (older, younger)] == [RIGHT, RIGHT]
+
+
+def places_with_data(file):
+    place = -PAGE
+    with contextlib.suppress(OSError):  # At the end.
+        while True:
+            yield (place := os.lseek(file, place + PAGE, os.SEEK_DATA))
+
+
+@pytest.mark.known_bug("old-backup-goes-unnoticed", shows="pages are wrong")
+def test_a_page_table_that_is_restored_from_its_end_gives_no_wrong_page(make_rig):
+    """The restore has yet to come to the table's first page, which shows a backup up. The program may be killed for it."""
+    rig = make_rig(donors=2, donor_mib=128)
+    program = rig.start([sys.executable, "-c", MARKER], limit="8M")
+    assert next_line(program) == "ready" and ask(program, "write") == MARKED
+    [table] = state_of(rig).glob("partition-*")
+    with open(table, "r+b") as file:
+        backup = {place: os.pread(file.fileno(), PAGE, place) for place in places_with_data(file.fileno())}
+        assert ask(program, "write") == MARKED
+        for place in sorted(backup, reverse=True)[:-1]:
+            os.pwrite(file.fileno(), backup[place], place)
+    tell(program, "read")
+    answer = next_line(program, 20)
+    assert answer in (MARKED, f"ended with status {-signal.SIGKILL}"), answer
