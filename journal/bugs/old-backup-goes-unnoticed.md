@@ -9,7 +9,7 @@ A backup of the same boot did that too, if it lacked a donor or the daemon was d
 
 **Cause.** Both names of the file had the backup. Nothing else says which donor a page table's numbers stand for.
 
-**Fix.** The daemon keeps a copy of that file's first part among the second names, and saves it when the donors change (`src/host/state/spare_record.h`). It looks at the record's boot and edition before each round with the donors, and stops if they are wrong.
+**Fix.** The daemon keeps a copy of that file's first part among the second names, and saves it when the donors change (`src/host/state/spare_record.h`). It looks at the record's boot and edition before each round with the donors, and stops if it finds another boot or other donors. Stopping for any earlier edition failed an existing test, in which the backup does no harm.
 The next daemon writes the spare back, once the restore has been quiet for 0.1 s. It moves the counts up to the clock, and trusts no witness.
 
 Our first version saved the spare at the start. An existing test showed that a daemon which refused a backup had by then made a spare of it, from which the next one went on. It is now saved only once the page tables have been found to fit.

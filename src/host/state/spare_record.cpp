@@ -63,7 +63,8 @@ bool SpareRecord::is_needed(const Places& places) {
   const wire::Version in_use = latest_version_in(names.folder());  // First, since a daemon may be running.
   const Mapping image = image_of(names.folder() / kHostRecordName, kBytesBeforeDonors);
   const HostRecord& record = *image.as<HostRecord>();
-  const bool is_older = record.boot.id != spare.boot.id || record.edition < spare.edition ||
+  const bool is_older = record.boot.id != spare.boot.id || record.boot.incarnation < spare.boot.incarnation ||
+                        record.edition < spare.edition ||
                         (record.edition == spare.edition && record.last_version < in_use);
   return is_older && StateDir::has_living_process(names.folder()) &&
          StateDir::can_go_on_from(places, {.boot = spare.boot,
@@ -106,8 +107,9 @@ void SpareRecord::update(uint64_t revision) {
   if (!saved_.empty() &&
       std::ranges::equal(bytes.subspan(kBytesBeforeDonors), std::span(saved_).subspan(kBytesBeforeDonors)))
     return;
-  saved_.assign(bytes.begin(), bytes.end());
+  std::vector image(bytes.begin(), bytes.end());
   if (sees_a_backup()) return;
+  saved_ = std::move(image);
   record_.edition = ++edition_;
   std::ranges::copy(std::as_bytes(std::span(&edition_, 1)), &saved_[offsetof(HostRecord, edition)]);
   if (!SecondNames(state_dir_).is_ours()) return;
@@ -123,9 +125,24 @@ void SpareRecord::update(uint64_t revision) {
   unlink(path.c_str());
 }
 
-bool SpareRecord::sees_a_backup() const {
-  return record_.boot.id != boot_ ||
-         (record_.edition != edition_ && access(spare_of(state_dir_).c_str(), F_OK) == 0);
+bool SpareRecord::has_saved_donors() const {
+  const size_t count = (saved_.size() - kBytesBeforeDonors) / sizeof(DonorRecord);
+  const auto facts = [](const DonorRecord& donor) {
+    return std::tuple(donor.identity.load(), donor.address.load(), donor.gone.load(), donor.forged_in.load());
+  };
+  const Mapping image = Mapping::zeroed(sizeof(HostRecord));
+  std::ranges::copy(saved_, image.bytes().begin());
+  return record_.donor_count == count &&
+         std::ranges::equal(std::span(record_.donors).first(count),
+                            std::span(image.as<HostRecord>()->donors).first(count), {}, facts, facts);
+}
+
+bool SpareRecord::sees_a_backup() {
+  if (record_.boot.id != boot_) return true;
+  if (record_.edition == edition_) return false;
+  if (!saved_.empty() && !has_saved_donors() && access(spare_of(state_dir_).c_str(), F_OK) == 0) return true;
+  record_.edition = edition_;
+  return false;
 }
 
 }  // namespace farfence::host

@@ -1,8 +1,8 @@
 // A copy of the host's record, among the second names. Those cannot save a file from a backup that is written
 // into it, and without the record's table of donors no page table means anything.
 //
-// It is saved whenever that table has changed, and both then get the next `edition`. A daemon that finds an
-// earlier one in the record stops at once, and the next writes the spare back.
+// It is saved whenever that table has changed, and both then get the next `edition`. A daemon that finds a
+// backup's donors in the record stops at once, and the next writes the spare back.
 #pragma once
 
 #include <filesystem>
@@ -30,10 +30,12 @@ class SpareRecord {
   void vouch() { is_sound_ = true; }
   // `revision` is the fleet's. Without room or second names, there is no spare.
   void update(uint64_t revision);
-  // One of this boot may do no harm, and so counts only if the spare can undo it.
-  [[nodiscard]] bool sees_a_backup() const;
+  // One of this boot counts only if it has other donors, and the spare can undo that.
+  [[nodiscard]] bool sees_a_backup();
 
  private:
+  [[nodiscard]] bool has_saved_donors() const;
+
   std::filesystem::path state_dir_;
   HostRecord& record_;
   uint64_t boot_ = record_.boot.id;
