@@ -123,6 +123,16 @@ void leave_donors(const ProcessTable& processes, Fleet& fleet) {
   std::_Exit(EXIT_FAILURE);
 }
 
+// It writes nothing more, since the record is not its own.
+[[noreturn]] void leave_backup_to_successor(const std::filesystem::path& state_dir) {
+  spdlog::error(
+      "a backup has been written into the host's file in {}; stopping, so that the next daemon can put that "
+      "back",
+      state_dir.string());
+  await_log();
+  std::abort();
+}
+
 Places places_of(const HostOptions& options) {
   return {options.identity_dir, options.state_dir, options.listen, options.socket_path,
           !options.cluster_keys.trust().takes_any_donor()};
@@ -182,7 +192,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   const auto watcher =
       keep_ticking("fleet", fleet_bell, (*port)->fd(), [&, announced = uint64_t{0}]() mutable {
         const VitalStep step;
-        FARFENCE_CHECK(!spare.sees_a_backup());
+        if (spare.sees_a_backup()) leave_backup_to_successor(options.state_dir);
         while (const auto reply = (*port)->receive())
           fleet.on_reply(reply->from, reply->message, reply->arrived.value_or(clock_now()));
         link.set_framing(caller.framing());

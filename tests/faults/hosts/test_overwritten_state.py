@@ -78,7 +78,7 @@ def places_with_data(file):
 
 @pytest.mark.known_bug("old-backup-goes-unnoticed", shows="pages are wrong")
 def test_a_page_table_that_is_restored_from_its_end_gives_no_wrong_page(make_rig):
-    """The restore has yet to come to the table's first page, which shows a backup up. The program may be killed for it."""
+    """The restore has yet to reach the first page, which shows a backup up. The program may be killed for it."""
     rig = make_rig(donors=2, donor_mib=128)
     program = rig.start([sys.executable, "-c", MARKER], limit="8M")
     assert next_line(program) == "ready" and ask(program, "write") == MARKED
