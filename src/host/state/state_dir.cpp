@@ -305,11 +305,11 @@ Result<StateDir> StateDir::open(const Places& places, StandingMark mark) {
 }
 
 void StateDir::note_outdated() const {
-  SpareRecord::remove(dir_);
   std::atomic_ref(host().custody.inode) = UINT64_MAX;
+  SpareRecord::remove(dir_);
 }
 
-Result<> StateDir::mend() const {
+Result<> StateDir::mend() const try {
   if (custody_of(dir_) == custody_) return {};
   const std::lock_guard lock(*mending_);
   if (custody_of(dir_) == custody_) return {};
@@ -329,6 +329,8 @@ Result<> StateDir::mend() const {
       "the files in {} were deleted or replaced, and have no second names, so no other daemon could take "
       "programs over; end them, and restart the daemon",
       dir_.string());
+} catch (const fs::filesystem_error& error) {
+  return fail("{}", error.what());  // The deletion may still be going on.
 }
 
 Result<RecordFile> StateDir::new_record() const {
