@@ -86,7 +86,11 @@ def test_a_page_table_that_is_restored_from_its_end_gives_no_wrong_page(make_rig
     with open(table, "r+b") as file:
         backup = {place: os.pread(file.fileno(), PAGE, place) for place in places_with_data(file.fileno())}
         assert ask(program, "write") == MARKED
-        for place in sorted(backup, reverse=True)[:-1]:
+        # Only the versions of marks that were made since, so that the interpreter lives to count them.
+        reached = [place for place, old in backup.items()
+                   if not any(old) and all(memoryview(os.pread(file.fileno(), PAGE, place)).cast("Q"))]
+        assert reached
+        for place in reached:
             os.pwrite(file.fileno(), backup[place], place)
     tell(program, "read")
     answer = next_line(program, 20)
