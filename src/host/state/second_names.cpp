@@ -10,12 +10,15 @@
 #include "host/daemon/processes/client.h"
 #include "host/state/living_programs.h"
 #include "host/state/run_file.h"
+#include "host/state/run_ties.h"
 #include "host/state/state_dir.h"
 
 namespace farfence::host {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::string_view kInnerName = ".link";
 
 // The host's comes last, since it says which of two states is the later.
 std::vector<fs::path> files_of_state(const fs::path& dir) {
@@ -36,7 +39,8 @@ bool give_name(const fs::path& file, const fs::path& name) {
   const fs::path draft = name.string() + ".new";
   mkdir(name.parent_path().c_str(), 0700);
   unlink(draft.c_str());
-  return link(file.c_str(), draft.c_str()) == 0 && rename(draft.c_str(), name.c_str()) == 0;
+  return linkat(AT_FDCWD, file.c_str(), AT_FDCWD, draft.c_str(), AT_SYMLINK_FOLLOW) == 0 &&
+         rename(draft.c_str(), name.c_str()) == 0;
 }
 
 void remove_files_not_in(const fs::path& model, const fs::path& dir) {
@@ -46,12 +50,27 @@ void remove_files_not_in(const fs::path& model, const fs::path& dir) {
   }
 }
 
-bool is_of_a_living_process(const fs::path& record) {
-  const Fd file(open(record.c_str(), O_RDONLY | O_CLOEXEC));
-  ClientRecord client{};
-  if (pread(file.get(), &client, sizeof client, offsetof(PartitionRecord, client)) < 0) return true;
-  const auto evictor = Task::find_evictor(client);
-  return !evictor || evictor->has_value();
+// A run may have only small processes, which have no records.
+bool is_of_a_living_run(const RunFile& file, const Places& places) {
+  const std::optional<RunRecord> run = file.read();
+  return run &&
+         (Task::find(run->founder).value_or(std::nullopt) || RunTies(places.socket).is_held(run->token));
+}
+
+// Whether living programs have files in `folder` that the state-dir lacks.
+bool has_what_is_lacking(const fs::path& folder, const Places& places) {
+  const auto is_lacking = [&](const fs::path& name) {
+    return !are_one_file(folder / name, places.state_dir / name);
+  };
+  const bool lacks_host = is_lacking(kHostRecordName);
+  const auto is_needed = [&](const fs::path& record) {
+    return (lacks_host || is_lacking(record.filename())) && StateDir::is_of_a_living_process(record);
+  };
+  if (std::ranges::any_of(StateDir::record_paths(folder), is_needed)) return true;
+  if (!lacks_host && std::ranges::none_of(RunFile::terms_in(folder), is_lacking)) return false;
+  return StateDir::has_living_process(folder) ||
+         std::ranges::any_of(RunFile::existing(folder).value_or(std::vector<RunFile>()),
+                             [&](const RunFile& file) { return is_of_a_living_run(file, places); });
 }
 
 }  // namespace
@@ -59,7 +78,10 @@ bool is_of_a_living_process(const fs::path& record) {
 SecondNames::SecondNames(const fs::path& state_dir) {
   std::error_code out_of_reach;
   state_dir_ = (fs::weakly_canonical(fs::absolute(state_dir), out_of_reach) / "").parent_path();
-  folder_ = state_dir_.parent_path() / fmt::format(".{}.link", state_dir_.filename().string());
+  const fs::path parent = state_dir_.parent_path();
+  folder_ = mount_of(state_dir_) == mount_of(parent)
+                ? parent / fmt::format(".{}.link", state_dir_.filename().string())
+                : state_dir_ / kInnerName;
 }
 
 bool SecondNames::is_ours() const {
@@ -86,13 +108,7 @@ std::optional<SecondNames> SecondNames::to_go_back_to(const Places& places) {
       if (boot.founder != second->boot.founder || boot.incarnation > second->boot.incarnation || has_moved)
         return false;
     }
-    if (!StateDir::can_go_on_from(places, *second)) return false;
-    const auto is_lacking = [&](const fs::path& name) {
-      return !are_one_file(names.folder_ / name, places.state_dir / name);
-    };
-    return std::ranges::any_of(StateDir::record_paths(names.folder_), [&](const fs::path& record) {
-      return (is_lacking(kHostRecordName) || is_lacking(record.filename())) && is_of_a_living_process(record);
-    });
+    return has_what_is_lacking(names.folder_, places) && StateDir::can_go_on_from(places, *second);
   };
   if (SecondNames own(places.state_dir); are_needed(own)) return own;
   // A backup may have been put at another path, and the original deleted.
@@ -102,8 +118,8 @@ std::optional<SecondNames> SecondNames::to_go_back_to(const Places& places) {
   return std::nullopt;
 }
 
-void SecondNames::add(const fs::path& name) const {
-  if (is_ours()) give_name(state_dir_ / name, folder_ / name);
+void SecondNames::add(const fs::path& name, const fs::path& file) const {
+  if (is_ours()) give_name(file, folder_ / name);
 }
 
 void SecondNames::remove(const fs::path& name) const {
@@ -117,7 +133,8 @@ Result<> SecondNames::bring_back_to(const fs::path& state_dir) const {
   if (!first || first->boot.id != state().value_or(FoundState()).boot.id)
     remove_files_not_in(folder_, state_dir);
   for (const fs::path& name : files_of_state(folder_)) {
-    if (!give_name(folder_ / name, state_dir / name))
+    // Under a running daemon, a process or a run may have ended meanwhile.
+    if (!give_name(folder_ / name, state_dir / name) && access((folder_ / name).c_str(), F_OK) == 0)
       return fail_errno("running programs need the state in {}, which cannot be linked into {}",
                         folder_.string(), state_dir.string());
   }
@@ -128,6 +145,8 @@ Result<> SecondNames::bring_back_to(const fs::path& state_dir) const {
 
 // No record may lie beside the file of another boot's host, so those that are left over go first.
 void SecondNames::match_state() const {
+  if (std::error_code ignored; folder_ != state_dir_ / kInnerName)
+    fs::remove_all(state_dir_ / kInnerName, ignored);  // The state has been moved from a mount of its own.
   mkdir(folder_.c_str(), 0700);
   if (is_ours()) {
     if (!are_one_file(folder_ / kHostRecordName, state_dir_ / kHostRecordName)) remove(kHostRecordName);

@@ -5,11 +5,15 @@
 #include <sys/stat.h>
 
 #include <regex>
+#include <thread>
 
 #include "crypto/key_agreement.h"
 #include "crypto/key_file.h"
+#include "host/daemon/processes/client.h"
 #include "host/state/living_programs.h"
 #include "host/state/second_names.h"
+#include "host/state/spare_record.h"
+#include "host/state/table_room.h"
 
 namespace farfence::host {
 namespace {
@@ -18,6 +22,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kRecordPrefix = "partition-";
 constexpr std::string_view kKeyName = "identity.key";
+constexpr size_t kHeadBytes = offsetof(PartitionRecord, extents);
 
 // Another way to write the same place. Empty if there is no link on the way to it.
 fs::path with_first_link_followed(const fs::path& path) {
@@ -63,12 +68,6 @@ bool is_of_a_program(const fs::directory_entry& entry) {
   return is_record(entry) || std::regex_match(entry.path().filename().string(), run);
 }
 
-Custody custody_of(const fs::path& state_dir) {
-  struct stat status{};
-  stat((state_dir / kHostRecordName).c_str(), &status);
-  return {.device = status.st_dev, .inode = status.st_ino};
-}
-
 bool are_one_directory(int one, int other) {
   struct stat first{};
   struct stat second{};
@@ -87,6 +86,19 @@ Result<RecordFile> map_record(Fd file) {
   return Mapping::shared(file.get(), sizeof(PartitionRecord)).map([&](Mapping&& mapping) {
     return RecordFile{std::move(file), std::move(mapping)};
   });
+}
+
+// If the state-dir has been replaced, the last daemon and its successors have their marks on the old one
+// until they have let go of their descriptors.
+Result<bool> has_lasting_rival(int directory, const Key& secret, const Remains& remains) {
+  const std::vector<Fd> of_remains = remains.directories();
+  const auto look = [&] { return has_rival_daemon(directory, secret, of_remains); };
+  Result<bool> rival = look();
+  if (rival != true) return rival;
+  remains.await_exit();
+  for (const Instant deadline = clock_now() + 1s; (rival = look()) == true && clock_now() < deadline;)
+    std::this_thread::sleep_for(10ms);
+  return rival;
 }
 
 SocketPath socket_of(const Places& places) {
@@ -149,6 +161,38 @@ Result<std::optional<FoundState>> StateDir::look_into(const fs::path& state_dir)
   return found;
 }
 
+// If the key is lost, so is the proof. Living programs must then be told of, and not passed over.
+bool StateDir::is_of_host(const fs::path& state_dir, const fs::path& identity_dir) {
+  const Fd host(
+      ::open((state_dir / kHostRecordName).c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  Boot boot;
+  if (pread(host.get(), &boot, sizeof boot, offsetof(HostRecord, boot)) != sizeof boot) return false;
+  const auto key = read_key_file(identity_dir / kKeyName);
+  return key ? boot.founder == public_key_of(*key) : has_living_process(state_dir);
+}
+
+Custody StateDir::custody_of(const fs::path& state_dir) {
+  struct stat status{};
+  stat((state_dir / kHostRecordName).c_str(), &status);
+  return {.device = status.st_dev, .inode = status.st_ino};
+}
+
+bool StateDir::is_part(const fs::directory_entry& entry) {
+  return entry.path().filename() == kHostRecordName || is_of_a_program(entry);
+}
+
+bool StateDir::is_of_a_living_process(const fs::path& record) {
+  const Fd file(::open(record.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  ClientRecord client{};
+  if (pread(file.get(), &client, sizeof client, offsetof(PartitionRecord, client)) < 0) return true;
+  const auto evictor = Task::find_evictor(client);
+  return !evictor || evictor->has_value();
+}
+
+bool StateDir::has_living_process(const fs::path& state_dir) {
+  return std::ranges::any_of(record_paths(state_dir), is_of_a_living_process);
+}
+
 void StateDir::discard(const fs::path& state_dir, const fs::path& identity_dir) {
   const auto state = look_into(state_dir).value_or(std::nullopt);
   const auto key = read_key_file(identity_dir / kKeyName);
@@ -168,7 +212,7 @@ Result<> StateDir::check(const Places& places) {
   FARFENCE_TRY(DaemonLock::check(places.identity_dir));
   FARFENCE_TRY(DaemonLock::check(places.state_dir));
   FARFENCE_TRY(check_cannot_be_renamed(places.state_dir));
-  if (SecondNames::to_go_back_to(places)) return {};
+  if (SpareRecord::is_needed(places) || SecondNames::to_go_back_to(places)) return {};
   FARFENCE_TRY(plan(places, [](const fs::path&) -> Result<Key> { return random_value<Key>(); }));
   return {};
 }
@@ -208,6 +252,7 @@ Result<StateDir> StateDir::open(const Places& places, StandingMark mark) {
   StateDir state;
   state.dir_ = places.state_dir;
   FARFENCE_TRY(state.lock(places));
+  if (SpareRecord::is_needed(places)) FARFENCE_TRY(SpareRecord::write_back(places.state_dir));
   if (const auto kept = SecondNames::to_go_back_to(places))
     FARFENCE_TRY(kept->bring_back_to(places.state_dir));
   auto succession = plan(places, create_key_file);
@@ -218,7 +263,7 @@ Result<StateDir> StateDir::open(const Places& places, StandingMark mark) {
   FARFENCE_TRY(mark_as_daemon(directory, secret));
   const bool has_stood_by = mark.secret == secret && are_one_directory(mark.directory.get(), directory);
   mark = {};
-  const auto rival = has_stood_by ? false : has_rival_daemon(directory, secret);
+  const auto rival = has_stood_by ? false : has_lasting_rival(directory, secret, state.remains_);
   FARFENCE_TRY(rival);
   if (*rival) {
     return fail(
@@ -247,7 +292,7 @@ Result<StateDir> StateDir::open(const Places& places, StandingMark mark) {
   state.host().kept_up |= channel::kSecondNames | channel::kProofs;
   state.host().changed_at = last_change_in(places.state_dir);
   if (was_examined) state.note_examination();
-  const Custody custody = custody_of(places.state_dir);
+  const Custody custody = state.custody_ = custody_of(places.state_dir);
   state.host().custody.device = custody.device;
   std::atomic_ref(state.host().custody.inode) = custody.inode;
   state.host().boot = state.succession_.boot;
@@ -259,10 +304,41 @@ Result<StateDir> StateDir::open(const Places& places, StandingMark mark) {
   return state;
 }
 
+void StateDir::note_outdated() const {
+  std::atomic_ref(host().custody.inode) = UINT64_MAX;
+  SpareRecord::remove(dir_);
+}
+
+Result<> StateDir::mend() const try {
+  if (custody_of(dir_) == custody_) return {};
+  const std::lock_guard lock(*mending_);
+  if (custody_of(dir_) == custody_) return {};
+  const auto found = look_into(dir_).value_or(std::nullopt);
+  if (found && found->boot.founder != succession_.boot.founder)
+    return fail("another host's state has taken the place of this one's in {}", dir_.string());
+  if (!state_lock_.guards(dir_)) {
+    Remains remains;
+    auto renewed = DaemonLock::take(dir_, remains);
+    FARFENCE_TRY(renewed);
+    FARFENCE_TRY(mark_as_daemon(renewed->directory(), succession_.daemon_secret));
+    state_lock_ = std::move(*renewed);
+  }
+  const SecondNames names(dir_);
+  if (names.state() && custody_of(names.folder()) == custody_) return names.bring_back_to(dir_);
+  return fail(
+      "the files in {} were deleted or replaced, and have no second names, so no other daemon could take "
+      "programs over; end them, and restart the daemon",
+      dir_.string());
+} catch (const fs::filesystem_error& error) {
+  return fail("{}", error.what());  // The deletion may still be going on.
+}
+
 Result<RecordFile> StateDir::new_record() const {
+  std::ignore = mend();
   Fd file(::open(dir_.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
-  if (!file || ftruncate(file.get(), sizeof(PartitionRecord)) != 0 ||
-      fallocate(file.get(), 0, 0, offsetof(PartitionRecord, extents)) != 0) {
+  OwedRoom room;
+  if (!file || ftruncate(file.get(), sizeof(PartitionRecord)) != 0 || !room.ask(file.get(), kHeadBytes) ||
+      fallocate(file.get(), 0, 0, kHeadBytes) != 0) {
     return fail_errno("cannot make a page table in {}", dir_.string());
   }
   return map_record(std::move(file));
@@ -272,13 +348,22 @@ fs::path StateDir::path_of(const ClientRecord& client) const {
   return dir_ / fmt::format("{}{}", kRecordPrefix, client.evictor_inode);
 }
 
+// The second name comes first, since a file that has lost its only name can get no other.
 Result<> StateDir::name_record(int file, const ClientRecord& client) const {
-  const std::string unnamed = fmt::format("/proc/self/fd/{}", file);
-  if (linkat(AT_FDCWD, unnamed.c_str(), AT_FDCWD, path_of(client).c_str(), AT_SYMLINK_FOLLOW) != 0) {
-    return fail_errno("cannot save a page table in {}", dir_.string());
-  }
-  SecondNames(dir_).add(path_of(client).filename());
-  return {};
+  const fs::path unnamed = fmt::format("/proc/self/fd/{}", file);
+  const fs::path path = path_of(client);
+  const auto give_name = [&] {
+    return linkat(AT_FDCWD, unnamed.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) == 0;
+  };
+  std::ignore = mend();
+  const SecondNames names(dir_);
+  names.add(path.filename(), unnamed);
+  if (give_name()) return {};
+  if (errno == ENOENT) std::ignore = mend();
+  if (std::error_code absent; fs::equivalent(unnamed, path, absent) || give_name()) return {};
+  auto failure = fail_errno("cannot save a page table in {}", dir_.string());
+  names.remove(path.filename());
+  return failure;
 }
 
 void StateDir::remove_record(const ClientRecord& client) const {
@@ -299,6 +384,8 @@ Result<std::vector<RecordFile>> StateDir::existing_records() const {
     constexpr off_t kSize = sizeof(PartitionRecord);  // A later release's may be longer.
     if (!file || (lseek(file.get(), 0, SEEK_END) < kSize && ftruncate(file.get(), kSize) != 0))
       return fail_errno("cannot open {}", path.string());
+    static_assert(kHeadBytes == kPageBytes, "So a head with a hole names no process");
+    if (fallocate(file.get(), 0, 0, kHeadBytes) != 0 && errno == ENOSPC) continue;
     auto record = map_record(std::move(file));
     FARFENCE_TRY(record);
     records.push_back(std::move(*record));

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "base/fd.h"
@@ -40,6 +41,13 @@ class StateDir {
   static Result<StateDir> open(const Places& places, StandingMark mark = {});
   // Nothing if it holds no state.
   static Result<std::optional<FoundState>> look_into(const std::filesystem::path& state_dir);
+  // Whether it holds a state that a daemon with that identity made. Anybody may have written what is there.
+  static bool is_of_host(const std::filesystem::path& state_dir, const std::filesystem::path& identity_dir);
+  static Custody custody_of(const std::filesystem::path& state_dir);
+  static bool is_part(const std::filesystem::directory_entry& entry);
+  // These two are true of a process that cannot be examined.
+  static bool is_of_a_living_process(const std::filesystem::path& record);
+  static bool has_living_process(const std::filesystem::path& state_dir);
   // The partitions' records.
   static std::vector<std::filesystem::path> record_paths(const std::filesystem::path& state_dir);
   // Removes the state if it is that identity's, and not in use. Whatever else is in the directory stays.
@@ -63,7 +71,11 @@ class StateDir {
   // The daemon's last act. The directory may then be moved to another file system.
   void note_stop() const { std::atomic_ref(host().custody.inode) = 0; }
   // In its place. Later daemons then take the state for what it is: a copy that was made in use.
-  void note_outdated() const { std::atomic_ref(host().custody.inode) = UINT64_MAX; }
+  void note_outdated() const;
+
+  // Puts the files back from their second names, if they have been deleted or replaced since the start. Even
+  // if that fails, there is a directory for new ones. Safe for any thread, as are those below.
+  Result<> mend() const;
 
   // A partition's record has no name, and so vanishes with the daemon, until its process is known.
   [[nodiscard]] Result<RecordFile> new_record() const;
@@ -76,7 +88,9 @@ class StateDir {
   [[nodiscard]] std::filesystem::path path_of(const ClientRecord& client) const;
 
   std::filesystem::path dir_;
-  DaemonLock state_lock_;
+  Custody custody_;
+  std::unique_ptr<std::mutex> mending_ = std::make_unique<std::mutex>();
+  mutable DaemonLock state_lock_;
   DaemonLock identity_lock_;
   Remains remains_;
   Succession succession_;

@@ -30,6 +30,8 @@ class ProcessTable final : public Processes, private Nursery {
                    const std::function<void(int pid, const std::shared_ptr<Run>&)>& before_taking_over);
 
   Result<> hold_run(int pid, std::shared_ptr<Run> run) override;
+  [[nodiscard]] bool has_ended(const Run& run) const override;
+  Result<> mend_state() override { return state_.mend(); }
   [[nodiscard]] std::vector<int> pids_of(const Run& run) const override;
   Result<std::shared_ptr<ServedProcess>> start_new(std::shared_ptr<Run> run, Fd userfaultfd, ClientLink link,
                                                    uint64_t arena_address, int pid) override;
@@ -75,7 +77,8 @@ class ProcessTable final : public Processes, private Nursery {
     std::shared_ptr<Run> run;
     std::shared_ptr<ServedProcess> process;  // Once it is taken over, unless it is given up.
     Leftovers leftovers;
-    std::shared_future<bool> is_served;  // False if it has ended. Not ready while it is stuck.
+    std::shared_future<bool> is_served;  // False if it never is. Not ready while it is stuck.
+    std::string obstacle;                // Why this daemon cannot serve it at all.
 
     [[nodiscard]] const PartitionRecord& partition() const { return *record.mapping.as<PartitionRecord>(); }
   };
