@@ -28,6 +28,17 @@ void Account::give_back(uint64_t frames) {
   books_.ledger.give_back(member_, frames);
 }
 
+void Account::give_back_spent(uint64_t frames) {
+  const std::scoped_lock lock(books_.mutex);
+  member_.note_replaced(frames);
+  books_.ledger.give_back(member_, frames);
+}
+
+uint64_t Account::ask_for_mapped(uint64_t frames) {
+  const std::scoped_lock lock(books_.mutex);
+  return books_.ledger.ask_for_mapped(member_, frames);
+}
+
 void Account::warm_to(uint64_t frames) {
   if (warm_to_ == 0) ++warmings_;
   warm_to_ = frames;
@@ -60,9 +71,9 @@ bool Account::lock(uint64_t pages) {
 
 bool Account::has_room_to_copy(uint64_t pages) {
   const std::scoped_lock lock(books_.mutex);
-  if (!member_.run->cgroups_of(member_).take_spare(pages)) return false;
-  member_.free_to_copy = pages;
-  return true;
+  member_.has_room_to_copy = member_.run->cgroups_of(member_).take_spare(pages);
+  if (member_.has_room_to_copy) member_.free_to_copy = pages;
+  return member_.has_room_to_copy;
 }
 
 bool Account::has_memory_to_spare(uint64_t pages) {
@@ -71,12 +82,26 @@ bool Account::has_memory_to_spare(uint64_t pages) {
 }
 
 // A child that has given its pages up does not count.
+bool Account::has_child() const {
+  return std::ranges::any_of(member_.run->members, [&](const Member& other) {
+    return &other != &member_ && other.is_copy() && other.notice.allowance > 2 * loose_copies();
+  });
+}
+
+bool Account::must_ration_copies() {
+  const std::scoped_lock lock(books_.mutex);
+  if (books_.ledger.is_taking_over()) return true;  // Its children may have yet to join.
+  return has_child() && (!member_.has_room_to_copy || books_.ledger.could_pass_limit(member_));
+}
+
+bool Account::may_replace_page() {
+  const std::scoped_lock lock(books_.mutex);
+  return books_.ledger.may_replace_page(member_);
+}
+
 Copying Account::ask_to_copy() {
   const std::scoped_lock lock(books_.mutex);
-  const auto is_child = [&](const Member& other) {
-    return &other != &member_ && other.is_copy() && other.notice.allowance > 2 * loose_copies();
-  };
-  if (std::ranges::none_of(member_.run->members, is_child)) return Copying::has_no_child;
+  if (!has_child()) return Copying::has_no_child;
   return member_.run->cgroups_of(member_).take_spare(1) ? Copying::granted : Copying::must_wait;
 }
 
@@ -100,6 +125,7 @@ void Account::report(const FrameUsage& usage) {
   member_.notice.held.store(usage.held, std::memory_order_relaxed);
   member_.notice.mapped.store(usage.mapped, std::memory_order_relaxed);
   member_.notice.stuck.store(usage.stuck, std::memory_order_relaxed);
+  member_.notice.frameless.store(usage.frameless, std::memory_order_relaxed);
   member_.notice.in_outbox.store(usage.in_outbox, std::memory_order_relaxed);
   member_.notice.outbox_slots.store(usage.outbox_slots, std::memory_order_relaxed);
   gauge_.set_written(usage.written);

@@ -46,6 +46,8 @@ class Account final : public FrameAccount {
   void ask(uint64_t frames) override;
   bool overdraw(uint64_t frames, Overdraft reach) override;
   void give_back(uint64_t frames) override;
+  void give_back_spent(uint64_t frames) override;
+  uint64_t ask_for_mapped(uint64_t frames) override;
   uint64_t frames_to_warm(uint64_t in_use) override;
   void end_warming() override { warm_to_ = 0; }
   [[nodiscard]] uint64_t warmings() const override { return warmings_; }
@@ -53,6 +55,8 @@ class Account final : public FrameAccount {
   bool lock(uint64_t pages) override;
   bool has_room_to_copy(uint64_t pages) override;
   bool has_memory_to_spare(uint64_t pages) override;
+  bool must_ration_copies() override;
+  bool may_replace_page() override;
   Copying ask_to_copy() override;
   void end_grace() override;
   void take_over() override;
@@ -104,6 +108,8 @@ class Account final : public FrameAccount {
   [[nodiscard]] Gauge& gauge() { return gauge_; }
 
  private:
+  // Needs the ledger's lock.
+  [[nodiscard]] bool has_child() const;
   [[nodiscard]] bool is_serving() const {
     return member_.run->latency() && gauge_.behaviour() != Behaviour::idle;
   }

@@ -80,6 +80,7 @@ class OpenRun final : public CacheRun {
       holding.held += std::max(member.notice.held.load(), member.shared());
       const uint64_t shared = account->pages_shared();
       holding.inherited += shared;
+      holding.frameless += member.notice.frameless;
       holding.allowance += member.allowance;
       holding.empty += minus_or_zero(member.allowance, minus_or_zero(member.notice.mapped, shared));
       if (!has_reservation) holding.reserved += std::min(with_slack(member.reserved), member.allowance);

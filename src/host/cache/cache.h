@@ -97,6 +97,7 @@ class CacheRun {
   struct Holding {
     uint64_t held = 0;
     uint64_t inherited = 0;  // Of those held: about as many as its children still share with a parent.
+    uint64_t frameless = 0;  // Besides those held: pages that parents have left to children, and still map.
     uint64_t unmapped = 0;  // Of those held: pages that are being fetched or removed, and may take no memory.
     uint64_t in_outboxes = 0;  // Of those held.
     uint64_t allowance = 0;

@@ -14,6 +14,7 @@ struct FrameUsage {
   uint64_t held = 0;  // Mapped, loading, or waiting for acknowledgements.
   uint64_t mapped = 0;
   uint64_t stuck = 0;           // Mapped, and found unable to leave.
+  uint64_t frameless = 0;       // Mapped besides, and left to children. They take memory all the same.
   uint64_t in_outbox = 0;       // Being written back, which takes no help from the process.
   uint64_t outbox_slots = 0;    // Those that take memory, full or not.
   uint64_t locked = 0;          // By the word of the process, which counts only when it falls.
@@ -74,6 +75,10 @@ class FrameAccount {
   // stay within the cache and too few frames are free.
   [[nodiscard]] virtual bool overdraw(uint64_t frames, Overdraft reach) = 0;
   virtual void give_back(uint64_t frames) = 0;
+  // The same for frames whose pages may live on in a relative. See lent_pages.h.
+  virtual void give_back_spent(uint64_t frames) = 0;
+  // As `ask`, for pages that take memory already. Returns by how much the allowance has risen.
+  virtual uint64_t ask_for_mapped(uint64_t frames) = 0;
 
   // While it is to fill frames that it has gained: how many it may fill now, beside `in_use`.
   [[nodiscard]] virtual uint64_t frames_to_warm(uint64_t in_use) = 0;
@@ -92,7 +97,12 @@ class FrameAccount {
   [[nodiscard]] virtual bool has_room_to_copy(uint64_t pages) = 0;
   // Whether its cgroups have so much memory that nobody has been promised. It takes none.
   [[nodiscard]] virtual bool has_memory_to_spare(uint64_t pages) = 0;
-  // For a parent that had none, before each such write.
+  // Whether a parent's cgroups, or its run's limit, lack the room for all that its children could come to
+  // have to themselves.
+  [[nodiscard]] virtual bool must_ration_copies() = 0;
+  // For such a parent, before each write to a page that it may share.
+  [[nodiscard]] virtual bool may_replace_page() = 0;
+  // Before a child is given a copy of a page.
   [[nodiscard]] virtual Copying ask_to_copy() = 0;
   // A new child is copying its pages, and so needs frames for them now.
   virtual void end_grace() = 0;

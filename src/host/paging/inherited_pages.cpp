@@ -28,6 +28,8 @@ uint64_t most_own_pages(const FrameAccount& frames) {
   return frames_for_copies(frames) + frames.loose_copies() / 2;
 }
 
+bool is_mapped_in_frame(PageState state) { return is_mapped(state) && state != PageState::shared_dirty; }
+
 }  // namespace
 
 void InheritedPages::mark_guarded(channel::PageBits& guarded, std::span<const ResidentRun> resident) {
@@ -55,6 +57,7 @@ void InheritedPages::guard(std::span<const ResidentRun> resident, AddressSpace& 
 
 void InheritedPages::recover(Page page, bool is_untouched) {
   if (counting_) own_.erase(page);
+  if (was_rationed_) lent.lend(page);
   if (is_untouched && is_guarded(page)) untouched_.insert(page);
 }
 
@@ -88,6 +91,11 @@ void InheritedPages::follow(Page page, PageState before, PageState state) {
   if (!is_mapped_dirty(state) && state != PageState::moving && guarded_->test(page))
     guarded_->set(page, false);
   if (is_mapped_dirty(before) && !is_mapped_dirty(state)) untouched_.erase(page);
+  if (is_mapped_in_frame(before) && !is_mapped_in_frame(state)) {
+    // A child that discards its parent's page has no frame for another.
+    if (counting_ && state == PageState::absent && !own_.contains(page)) lent.lend(page);
+    lent.on_leaving(page);
+  }
   if (!counting_) return;
   if (before == PageState::outbox) ++departures_;
   if (!is_mapped(state)) {

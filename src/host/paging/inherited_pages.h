@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "host/cache/frame_account.h"
+#include "host/paging/lent_pages.h"
 #include "host/paging/process.h"
 #include "host/paging/sparse_pages.h"
 #include "host/replicas/replicas.h"
@@ -21,7 +22,8 @@ class PageTable;
 class InheritedPages {
  public:
   InheritedPages(channel::Channel& channel, bool is_child)
-      : guarded_(is_child || channel.guarded_as_parent ? &channel.guarded : nullptr) {}
+      : guarded_(is_child || channel.guarded_as_parent ? &channel.guarded : nullptr),
+        was_rationed_(channel.guarded_as_parent) {}
 
   // The parent may have passed on protection of its own, so this comes before any daemon could take over.
   static void mark_guarded(channel::PageBits& guarded, std::span<const ResidentRun> resident);
@@ -66,10 +68,13 @@ class InheritedPages {
   // One of its own that is in the replacement queue. They take turns by address.
   std::optional<Page> next_copy(const PageTable& table);
 
+  LentPages lent;
+
  private:
   void follow(Page page, PageState before, PageState state);
 
   channel::PageBits* guarded_;  // Null unless it is a child, or such a parent.
+  bool was_rationed_;           // An earlier daemon may have rationed its copies.
   SparsePages untouched_;
   SparsePages lifted_;
   bool counting_ = false;

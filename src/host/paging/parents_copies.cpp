@@ -81,8 +81,9 @@ bool guard_unwritten_pages(Context& context, Budget& budget) {
 
 void ration_copies(Context& context) {
   PageTable& table = context.table;
-  if (table.mapped() <= context.frames.loose_copies() || context.frames.has_room_to_copy(table.mapped()))
-    return;
+  if (table.mapped() <= context.frames.loose_copies()) return;
+  const bool has_room = context.frames.has_room_to_copy(table.mapped());
+  if (has_room && !context.frames.must_ration_copies()) return;
   context.rations_copies.set(true);
   // One call protects many runs, and what lies between them. So no page there may be on its way in or out, or
   // have to stay writable.
@@ -91,15 +92,28 @@ void ration_copies(Context& context) {
     table.inherited.guard_parent(context.channel, std::exchange(runs, {}), context.space);
   };
   for (const Extent extent : context.map.open_extents()) {
-    for (Page page = first_page_of(extent); table.holds_any(extent) && page < first_page_of(extent + 1);
-         ++page) {
+    if (!table.holds_any(extent)) continue;
+    SparsePages::Bits mapped;
+    for (Page page = first_page_of(extent); page < first_page_of(extent + 1); ++page) {
       const PageState state = table.state(page);
+      mapped[page % kExtentPages] = is_mapped(state) && state != PageState::shared_dirty;
       const bool stays = context.channel.staying_at_fork.test(page);
       if (is_mapped_dirty(state) && !stays) append_resident(runs, page, /*dirty=*/true);
       if (stays || is_in_call(state) || state == PageState::moving) guard();
     }
+    table.inherited.lent.lend_only(extent, mapped);
   }
   guard();
+}
+
+void review_rationing(Context& context) {
+  LentPages& lent = context.table.inherited.lent;
+  if (context.rations_copies && !context.usage.is_rebuilding && !context.frames.must_ration_copies()) {
+    context.rations_copies.set(false);
+    context.copy_waits_since = kNever;
+    lent.forget_all();
+  }
+  lent.return_spent_frames(context.frames, context.table.held());
 }
 
 bool parent_may_copy(Context& context, Page page, Instant now) {
@@ -111,10 +125,14 @@ bool parent_may_copy(Context& context, Page page, Instant now) {
     if (is_guarded && may_copy_unseen(context)) lift_guards_around(context, page);
     return true;
   }
-  const Copying answer = context.frames.ask_to_copy();
-  context.rations_copies.set(answer != Copying::has_no_child);
+  LentPages& lent = context.table.inherited.lent;
+  if (!lent.contains(page)) return true;
   context.copy_waits_since = std::min(context.copy_waits_since, now);
-  if (answer == Copying::must_wait && now - context.copy_waits_since < kLongestWait) return false;
+  // A page that the children have let go of is not copied.
+  const auto is_alone = [&] { return !context.surroundings.memory_of({&page, 1})[0].is_shared; };
+  if (!context.frames.may_replace_page() && now - context.copy_waits_since < kLongestWait && !is_alone())
+    return false;
+  lent.forget(page);
   context.copy_waits_since = kNever;
   return true;
 }

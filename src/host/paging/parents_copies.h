@@ -9,6 +9,8 @@ namespace farfence::host {
 
 // At the end of a fork, while the gate is closed.
 void ration_copies(Context& context);
+// Ends that once there is room, or no child. Gives spent frames back: see lent_pages.h.
+void review_rationing(Context& context);
 
 // For a write to a protected page, under the lock. A parent or a child that has frames for all its pages
 // needs no turns, so the page's neighbours lose their protection too, and the kernel copies them unseen.

@@ -51,7 +51,8 @@ struct PlainContext : GatedState {
         table(parts.replicas, channel) {}
 
   [[nodiscard]] uint64_t allowance_but_for(uint64_t spare) const {
-    return std::max(frames.allowance(), spare) - spare;
+    const uint64_t spent = table.inherited.lent.spent();
+    return minus_or_zero(frames.allowance(), spare + spent);
   }
   // The last frames are left to the lock's holder, which can so rely on any that it sees to be free.
   [[nodiscard]] uint64_t most_held_by_plain_faults() const {

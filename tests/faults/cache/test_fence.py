@@ -151,7 +151,6 @@ def test_a_forked_worker_stays_within_the_limit_and_overdraft(make_cgroup, make_
 
 
 @pytest.mark.parametrize("terms", [{}, {"reserve": "48M"}], ids=["a job", "a reserved service"])
-@pytest.mark.known_bug("parent-rewrites-outgrow-the-overdraft", shows="the run held", depends_on_timing=True)
 def test_so_does_a_parent_that_rewrites_its_heap(make_cgroup, make_rig, terms):
     cgroup, rig = make_cgroup(1024), make_rig(link="200Mbit")
     Tenant(rig, "pool", "fill 44", "fork-sleeper 60000", "write", cgroup=cgroup, limit="48M", **terms)

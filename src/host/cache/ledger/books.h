@@ -61,6 +61,7 @@ struct Notice {
   std::atomic<uint64_t> held;          // As it last reported.
   std::atomic<uint64_t> mapped;        // Likewise.
   std::atomic<uint64_t> stuck;         // Likewise.
+  std::atomic<uint64_t> frameless;     // Likewise.
   std::atomic<uint64_t> in_outbox;     // Likewise.
   std::atomic<uint64_t> outbox_slots;  // Likewise.
   std::atomic<bool> is_service;
@@ -93,6 +94,8 @@ struct Member {
   std::optional<Instant> grace_ends;  // Until then a new child's debt comes on top of its target.
   uint64_t changes_at_birth = 0;      // Its run's.
   uint64_t free_to_copy = 0;          // After a fork: pages that its cgroups keep room for.
+  bool has_room_to_copy = false;      // They did so for all its pages, at its last fork.
+  uint64_t replaced = 0;  // Pages that it has copied or let go of, and that children may still have.
 
   bool scanning = false;
   bool filling = false;
@@ -113,6 +116,10 @@ struct Member {
   [[nodiscard]] uint64_t used() const { return allowance + debt - shared(); }
   [[nodiscard]] uint64_t excess() const { return minus_or_zero(used(), target); }
   [[nodiscard]] bool is_copy() const { return earned != kUnlimited; }
+  void note_replaced(uint64_t pages) {
+    replaced += pages;
+    free_to_copy = minus_or_zero(free_to_copy, pages);
+  }
 };
 
 // A run's reservation belongs to one member, its owner: the oldest of those that may own it, once it has made

@@ -111,11 +111,19 @@ void Ledger::ask(Member& member, uint64_t frames) {
   }
   cover_debt(member);
   const uint64_t due = std::min(frames, minus_or_zero(member.target, member.used()));
-  const uint64_t given = draw_on_cgroups(member, std::min(due, within_reach(member)));
+  const uint64_t given =
+      draw_on_cgroups(member, std::min({due, within_reach(member), left_beside_replaced(member)}));
   set_allowance(member, member.allowance + given);
   if (given > 0) member.last_grew = now_;
   member.notice.waiting = given < due;
   if (due < frames && member.demand > member.target) member.notice.refused = true;
+}
+
+uint64_t Ledger::ask_for_mapped(Member& member, uint64_t frames) {
+  const uint64_t given =
+      std::min({frames, minus_or_zero(member.target, member.used()), within_reach(member)});
+  set_allowance(member, member.allowance + given);
+  return given;
 }
 
 // The cache is overfilled by one run's headroom at most. Neighbours make up for what is drawn beyond that.
@@ -201,10 +209,9 @@ void Ledger::displace_neighbours(RunEntry& run, uint64_t spare) {
 
 std::vector<Holdup> Ledger::holdups() const {
   const auto is_short = [](const RunEntry& run) {
-    return run.allowance < run.quota &&
-           std::ranges::any_of(
-               run.members,
-               [](const Member& member) { return !member.stalled && member.demand > member.target; });
+    return run.allowance < run.quota && std::ranges::any_of(run.members, [](const Member& member) {
+             return !member.stalled && member.demand > member.target;
+           });
   };
   std::vector<Holdup> found;
   for (const RunEntry& run : runs_) {
@@ -271,6 +278,7 @@ bool Ledger::tick(Instant now) {
     const uint64_t shared = run.childrens_debt();
     for (Member& member : run.members) {
       member.free_to_copy = std::min(member.free_to_copy, shared);
+      if (shared == 0) member.replaced = 0;
       watch(member, patience, is_within_quota, now_);
       moving |= member.shared() > 0 || (member.excess() > 0 && !member.stalled) ||
                 (run.divided && member.notice.waiting);

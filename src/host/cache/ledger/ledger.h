@@ -45,8 +45,12 @@ class Ledger {
   void choose_owner(RunEntry& run);
   [[nodiscard]] bool may_fork(const Member& parent);
   void back_inheritance(Member& child);
+  // With the pages that its children have, if it replaced them all.
+  [[nodiscard]] bool could_pass_limit(const Member& parent) const;
+  [[nodiscard]] bool may_replace_page(Member& parent) const;
 
   void ask(Member& member, uint64_t frames);
+  uint64_t ask_for_mapped(Member& member, uint64_t frames);
   [[nodiscard]] bool overdraw(Member& member, uint64_t frames, Overdraft reach);
   [[nodiscard]] bool lock(Member& member, uint64_t pages) const;
   void give_back(Member& member, uint64_t frames);
@@ -59,6 +63,7 @@ class Ledger {
   [[nodiscard]] bool balances() const;
   [[nodiscard]] uint64_t frames() const { return frames_; }
   [[nodiscard]] bool fenced() const { return !shared_queue_; }
+  [[nodiscard]] bool is_taking_over() const { return has_taken_over_ && !is_restored_; }
   [[nodiscard]] bool is_full() const { return available() < frames_ / 16; }
   [[nodiscard]] std::list<RunEntry>& runs() { return runs_; }
 
@@ -70,6 +75,11 @@ class Ledger {
   // The frames that hold no page yet.
   [[nodiscard]] uint64_t unfilled() const;
   [[nodiscard]] uint64_t headroom(const RunEntry& run) const;
+  // What its limit and headroom leave beside its frames.
+  [[nodiscard]] uint64_t left_of_limit(const RunEntry& run) const;
+  // Of that, what is left beside the old pages that its children have and no frame stands for. Unlimited if
+  // there are none.
+  [[nodiscard]] uint64_t left_beside_replaced(const Member& parent) const;
   // The largest reservation that fits beside so much of each of the others'.
   [[nodiscard]] uint64_t room_for(const RunEntry& run,
                                   const std::function<uint64_t(const RunEntry&)>& claim_of) const;
@@ -97,6 +107,8 @@ class Ledger {
 
   uint64_t frames_;
   uint64_t last_turn_ = 0;
+  bool has_taken_over_ = false;  // Any process.
+  bool is_restored_ = false;
   int64_t free_;
   RunningClock clock_;
   Instant now_;  // As last told, less the daemon's own pauses.

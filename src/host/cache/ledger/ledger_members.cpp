@@ -19,6 +19,14 @@ Member* rightful_owner(RunEntry& run) {
   return oldest == run.members.end() ? nullptr : &*oldest;
 }
 
+// Of its relatives that are children. One that is stopped gives nothing up, and may be waiting for its
+// parent.
+uint64_t sum_of_children(const Member& parent, uint64_t Member::*frames) {
+  return sum_of(parent.run->members, [&](const Member& member) {
+    return &member != &parent && member.is_copy() && !member.stalled ? member.*frames : 0;
+  });
+}
+
 }  // namespace
 
 Member& Ledger::join(RunEntry& run, int pid, uint64_t inherited, MemberRecord& record,
@@ -47,6 +55,7 @@ Member& Ledger::join(RunEntry& run, int pid, uint64_t inherited, MemberRecord& r
 // Its pages are there, whatever its target, so those that had frames get them again at once. Its debt gets
 // none before every other process has had its own back.
 void Ledger::take_over(Member& member, uint64_t recorded_debt) {
+  has_taken_over_ = true;
   member.earned = recorded_debt == 0 ? kUnlimited : kWorkingMinimum;
   member.valued = minus_or_zero(member.debt, recorded_debt);
   member.changes_at_birth = 0;
@@ -62,6 +71,7 @@ void Ledger::take_over(Member& member, uint64_t recorded_debt) {
 }
 
 void Ledger::finish_restoring() {
+  is_restored_ = true;
   for (RunEntry& run : runs_) {
     for (Member& member : run.members) member.grace_ends = std::min(member.grace_ends, {now_ + kForkGrace});
   }
@@ -99,6 +109,30 @@ bool Ledger::may_fork(const Member& parent) {
   replan();
   for (Member& member : relatives) cover_debt(member);
   return sum_of(relatives, owed) <= headroom(run);
+}
+
+uint64_t Ledger::left_of_limit(const RunEntry& run) const {
+  return minus_or_zero(run.stated_limit + headroom(run), run.allowance);
+}
+
+bool Ledger::could_pass_limit(const Member& parent) const {
+  const RunEntry& run = *parent.run;
+  return run.childrens_debt() - (parent.is_copy() ? parent.debt : 0) > left_of_limit(run);
+}
+
+uint64_t Ledger::left_beside_replaced(const Member& parent) const {
+  if (parent.replaced == 0) return kUnlimited;
+  const uint64_t beyond_frames =
+      std::min(sum_of_children(parent, &Member::debt),
+               minus_or_zero(parent.replaced, sum_of_children(parent, &Member::allowance)));
+  return beyond_frames == 0 ? kUnlimited : minus_or_zero(left_of_limit(*parent.run), beyond_frames);
+}
+
+bool Ledger::may_replace_page(Member& parent) const {
+  if (left_beside_replaced(parent) == 0) return false;
+  if (!parent.has_room_to_copy && !parent.run->cgroups_of(parent).take_spare(1)) return false;
+  parent.note_replaced(1);
+  return true;
 }
 
 void Ledger::back_inheritance(Member& child) {

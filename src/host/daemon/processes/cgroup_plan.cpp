@@ -13,7 +13,9 @@ using Holding = CacheRun::Holding;
 // For files, and for local memory that grows between two looks.
 uint64_t margin_of(uint64_t limit) { return std::clamp(limit / 8, frames_in(4 << 20), frames_in(1 << 30)); }
 
-uint64_t own_pages(const Holding& holding) { return minus_or_zero(holding.held, holding.inherited); }
+uint64_t own_pages(const Holding& holding) {
+  return minus_or_zero(holding.held, holding.inherited) + holding.frameless;
+}
 
 uint64_t due_to(const Holding& holding) { return holding.reserved + holding.headroom_wanted; }
 
@@ -76,7 +78,8 @@ CgroupPlan plan_cgroup(CgroupLook look) {
   const uint64_t processes = sum_of(holdings, &Holding::processes);
   const uint64_t slots = sum_of(holdings, &Holding::outboxes);
   const uint64_t empty_slots = minus_or_zero(slots, sum_of(holdings, &Holding::in_outboxes));
-  const uint64_t paged = sum_of(holdings, &Holding::held) + empty_slots;
+  const uint64_t paged =
+      sum_of(holdings, &Holding::held) + sum_of(holdings, &Holding::frameless) + empty_slots;
   const uint64_t brim = usable + 3 * quarter;
   const uint64_t for_paging = minus_or_zero(brim, minus_or_zero(look.used, paged));
   // Doubt about pages that are on their way neither grants a reservation nor drops one.

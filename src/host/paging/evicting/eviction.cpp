@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "host/paging/parents_copies.h"
+
 namespace farfence::host {
 namespace {
 
@@ -231,10 +233,11 @@ uint64_t Eviction::frames_to_keep_free() const {
                   std::min({turnover_.frames_in(kTimeToFree), target / 8, unreserved_frames()}));
 }
 
-// How many pages may be chosen, at most.
+// How many pages may be chosen, at most. Those that were left to children still fill the reservation.
 uint64_t Eviction::spare_pages() const {
   const PageTable& table = context_.table;
-  return std::min(minus_or_zero(table.mapped(), eviction_floor(context_.frames.reserved())),
+  const uint64_t resident = table.mapped() + table.count(PageState::shared_dirty);
+  return std::min(minus_or_zero(resident, eviction_floor(context_.frames.reserved())),
                   minus_or_zero(table.queued(), kWorkingPages));
 }
 
@@ -347,6 +350,8 @@ Instant Eviction::evict(bool pressed, Instant now) {
   examiner_.note_dirty_pages();
   const Instant look_at_shared_at = examiner_.look_at_shared(now);
   examine_victims(now);
+  context_.usage.frameless = context_.table.count(PageState::shared_dirty);
+  review_rationing(context_);
   follow_quota();
   context_.table.inherited.review(context_.table, context_.frames);
   // However slow a pass that frees nothing, a fault that waits must see its end.

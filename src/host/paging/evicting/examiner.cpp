@@ -140,7 +140,10 @@ Examiner::Findings Examiner::finish() {
     const PhysicalPage before = examined_[index].before;
     const bool has_moved =
         before.is_present() && memory[index].is_present() && memory[index].number != before.number;
-    if (has_moved) unexamined_.erase(pages[index]);
+    if (has_moved) {
+      unexamined_.erase(pages[index]);
+      context_.table.inherited.lent.forget(pages[index]);
+    }
     if (take_victim(pages[index])) (has_moved ? findings.free : findings.held).push_back(pages[index]);
   }
   examined_.clear();
@@ -171,7 +174,8 @@ void Examiner::leave_to_children(std::span<const Page> pages) {
   }
 }
 
-// They take only a quarter of the free frames, so that no fault waits for them all to leave.
+// They take the frames that its quota still has, and beyond those only a quarter of the free ones, so that no
+// fault waits for them all to leave.
 Instant Examiner::look_at_shared(Instant now) {
   if (context_.table.count(PageState::shared_dirty) == 0) {
     shared_.clear();
@@ -199,7 +203,9 @@ Instant Examiner::look_at_shared(Instant now) {
   const size_t seen =
       is_examining() ? std::ranges::count_if(memory, &PhysicalPage::is_present) : pages.size();
   is_taking_back_ = alone.size() >= (seen + 7) / 8;
-  const size_t frames = std::min<size_t>(context_.free_frames() / 4, alone.size());
+  const uint64_t free_frames = context_.free_frames();
+  const uint64_t granted = alone.empty() ? 0 : context_.frames.ask_for_mapped(alone.size());
+  const size_t frames = std::min<size_t>(granted + (free_frames / 4), alone.size());
   if (frames < alone.size()) next_shared_ = alone[frames];
   for (const Page page : std::span(alone).first(frames)) {
     shared_.erase(page);
