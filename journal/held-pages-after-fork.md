@@ -56,6 +56,4 @@ A process filled 256 MiB under a limit of 272, forked, and wrote 65,536 new page
 | Is stopped | 5.1, 14.6, 12.7 | 4.2, 11.2, 11.3 |
 
 When a child ends, the pages that it shared are no longer freed at once, but at the pace of a write-back. Until then the cache can be overfull by that much.
-A small child that forks is not protected, so up to 4 MiB can stay in both it and its parent until either writes them or ends. After a restart of the daemon, so can all that a child which has forked still shares with its parent.
-
-A child that [copies its inheritance unseen](first-writes-without-a-trip.md#a-childs-copies), and forks only after a restart of the daemon, also keeps the pages that it still shares with its parent.
+A child that forks, and is too small to be protected or has been taken over by a new daemon, has the pages that stay [looked for in older processes](bugs/forking-child-keeps-shared-pages.md).

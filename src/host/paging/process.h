@@ -129,6 +129,8 @@ class Surroundings {
                                              std::optional<uint64_t> /*origin*/) {
     return nullptr;
   }
+  // Only as far as to find which of these far pages are `inherited`. Nobody is given a copy.
+  virtual std::shared_ptr<Unsharing> find_inherited(std::vector<Page> /*pages*/) { return nullptr; }
   // These slots hold nothing.
   virtual void free_outbox_memory(uint32_t /*first_slot*/, uint32_t /*slots*/) {}
   // The daemon is about to end, and waits only for the children that it already expects.

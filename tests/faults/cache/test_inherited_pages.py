@@ -1,7 +1,5 @@
 """A child of fork copies its parent's pages only as far as its run can afford, and loses none of them."""
 
-import pytest
-
 from local_cluster import MiB, wait_until
 from record import resident_bytes
 from runs import restart_host
@@ -56,7 +54,6 @@ def test_a_child_that_has_forked_still_gives_up_what_it_shares_with_its_parent(m
     fork_and_shrink(rig, start_child_that_copies_unseen(rig))
 
 
-@pytest.mark.known_bug("forking-child-keeps-shared-pages", shows="the shared pages to leave", depends_on_timing=True)
 def test_so_does_one_that_forks_after_a_restart(make_rig):
     rig = make_rig(cache="256M")
     job = start_child_that_copies_unseen(rig)

@@ -75,24 +75,21 @@ class Sharers {
 
   // One search is not enough. A child may fork meanwhile, and one that is ending is out of sight a while
   // before it lets go.
-  void work() {
+  void unshare() {
     constexpr int kMostSearches = 200;
     constexpr Duration kBetweenSearches = 10ms;
-    try {
-      for (int search = 0; search < kMostSearches && !keep_shared().empty() && has_hope(); ++search) {
-        const std::vector<int> younger = sort_relatives();
-        for (size_t first = 0; first < pages_.size() && has_hope(); first += kPagesInAStep) {
-          const auto step = std::span(pages_).subspan(first, std::min(kPagesInAStep, pages_.size() - first));
-          for (const int child : younger) give_copies_to(child, step);
-        }
-        if (!keep_shared().empty()) std::this_thread::sleep_for(kBetweenSearches);
+    for (int search = 0; search < kMostSearches && !keep_shared().empty() && has_hope(); ++search) {
+      const std::vector<int> younger = sort_relatives();
+      for (size_t first = 0; first < pages_.size() && has_hope(); first += kPagesInAStep) {
+        const auto step = std::span(pages_).subspan(first, std::min(kPagesInAStep, pages_.size() - first));
+        for (const int child : younger) give_copies_to(child, step);
       }
-      unsharing_->has_succeeded = pages_.empty();
-    } catch (const std::exception&) {
-      unsharing_->has_succeeded = false;
+      if (!keep_shared().empty()) std::this_thread::sleep_for(kBetweenSearches);
     }
-    unsharing_->is_done = true;
+    unsharing_->has_succeeded = pages_.empty();
   }
+
+  void find_inherited() { sort_relatives(); }
 
  private:
   // Those that are done can leave the cache, which makes room for the next.
@@ -174,17 +171,35 @@ class Sharers {
   std::vector<Page> pages_;  // Those that are still in doubt.
 };
 
-}  // namespace
-
 // Without a thread, or memory, it has not succeeded.
-std::shared_ptr<Unsharing> begin_unsharing(int pid, int tid, uint64_t origin, std::vector<Page> pages) {
+std::shared_ptr<Unsharing> begin_work(void (Sharers::*work)(), int pid, int tid, uint64_t origin,
+                                      std::vector<Page> pages) {
   auto unsharing = std::make_shared<Unsharing>();
+  const auto run = [work, &result = *unsharing](Sharers sharers) {
+    try {
+      (sharers.*work)();
+    } catch (const std::exception&) {
+      result.has_succeeded = false;
+    }
+    result.is_done = true;
+  };
   try {
-    std::thread(&Sharers::work, Sharers(unsharing, pid, tid, origin, std::move(pages))).detach();
+    std::thread(run, Sharers(unsharing, pid, tid, origin, std::move(pages))).detach();
   } catch (const std::system_error&) {
     unsharing->is_done = true;
   }
   return unsharing;
+}
+
+}  // namespace
+
+std::shared_ptr<Unsharing> begin_unsharing(int pid, int tid, uint64_t origin, std::vector<Page> pages) {
+  return begin_work(&Sharers::unshare, pid, tid, origin, std::move(pages));
+}
+
+std::shared_ptr<Unsharing> begin_finding_inherited(int pid, int tid, uint64_t origin,
+                                                   std::vector<Page> pages) {
+  return begin_work(&Sharers::find_inherited, pid, tid, origin, std::move(pages));
 }
 
 }  // namespace farfence::host

@@ -17,5 +17,8 @@ namespace farfence::host {
 // For these pages of the process that has this thread, counted from the address `origin`. The work is done on
 // a thread of its own, since any of those processes may keep it waiting.
 std::shared_ptr<Unsharing> begin_unsharing(int pid, int tid, uint64_t origin, std::vector<Page> pages);
+// The same, but it only finds the pages that older processes map.
+std::shared_ptr<Unsharing> begin_finding_inherited(int pid, int tid, uint64_t origin,
+                                                   std::vector<Page> pages);
 
 }  // namespace farfence::host

@@ -140,6 +140,11 @@ std::shared_ptr<Unsharing> ServedProcess::unshare(std::vector<Page> pages, std::
                          origin.value_or(origin_.arena->address_of(0)), std::move(pages));
 }
 
+std::shared_ptr<Unsharing> ServedProcess::find_inherited(std::vector<Page> pages) {
+  return begin_finding_inherited(pid_, origin_.replicas->record.client.evictor_tid,
+                                 origin_.arena->address_of(0), std::move(pages));
+}
+
 Result<ChildRecord> ServedProcess::expect_child() {
   auto child = host_.nursery.expect_child();
   if (!child) return child;

@@ -136,6 +136,7 @@ class ServedProcess final : private Surroundings, private FaultSource {
   [[nodiscard]] std::optional<std::vector<ResidentRun>> resident(PageRange pages) override;
   [[nodiscard]] std::vector<PhysicalPage> memory_of(std::span<const Page> pages) const override;
   std::shared_ptr<Unsharing> unshare(std::vector<Page> pages, std::optional<uint64_t> origin) override;
+  std::shared_ptr<Unsharing> find_inherited(std::vector<Page> pages) override;
   void free_outbox_memory(uint32_t first_slot, uint32_t slots) override;
   [[nodiscard]] bool has_one_visitor() override { return pooled_.has_one_visitor(); }
 

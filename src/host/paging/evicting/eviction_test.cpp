@@ -173,5 +173,43 @@ TEST_F(PagesLeftToAChild, DoNotIfTheyAreInSwap) {
   EXPECT_FALSE(eviction_.delays_fork(now_));
 }
 
+// The process is a child itself, and its parent maps the first page of the third extent.
+class PagesOfAChildThatHasForked : public PagesLeftToAChild {
+ protected:
+  PagesOfAChildThatHasForked() {
+    context_.replicas.record.fork = 1;
+    examine(2);
+    look();
+    search_->inherited = {kInherited};
+    search_->is_done = true;
+  }
+  std::shared_ptr<Unsharing> find_inherited(std::vector<Page> /*pages*/) override {
+    return search_ = std::make_shared<Unsharing>();
+  }
+  void look() {
+    for (int looks = 0; looks < 12; ++looks) examiner_.look_at_shared(looked_at_ += 20ms);
+  }
+
+  static constexpr Page kInherited = first_page_of(2);
+
+  std::shared_ptr<Unsharing> search_;
+  Instant looked_at_ = now_;
+};
+
+TEST_F(PagesOfAChildThatHasForked, MayLeaveOnlyIfAnOlderProcessMapsThem) {
+  look();
+  EXPECT_FALSE(examiner_.must_examine(kInherited));
+  EXPECT_NE(context_.table.state(kInherited), PageState::shared_dirty);
+  EXPECT_EQ(context_.table.count(PageState::shared_dirty), first_page_of(3) - 1);
+}
+
+TEST_F(PagesOfAChildThatHasForked, StayIfThatWasFoundBeforeItsLastFork) {
+  examiner_.on_fork();
+  examiner_.note_dirty_pages();
+  look();
+  EXPECT_TRUE(examiner_.must_examine(kInherited));
+  EXPECT_EQ(context_.table.count(PageState::shared_dirty), first_page_of(3));
+}
+
 }  // namespace
 }  // namespace farfence::host

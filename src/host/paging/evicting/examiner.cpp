@@ -15,6 +15,9 @@ constexpr size_t kPagesInALook = 256;
 constexpr Duration kBetweenLooksAtShared = 20ms;
 constexpr Duration kBetweenIdleLooks = 100ms;
 constexpr Duration kWaitForFreeFrames = 1ms;
+// A search reads about every process of the machine.
+constexpr size_t kPagesInASearch = 16384;
+constexpr Duration kBetweenSearches = 250ms;
 
 SparsePages::Bits bits_in(Extent extent, const channel::PageBits& bits) {
   constexpr size_t kWords = kExtentPages / 64;
@@ -25,6 +28,13 @@ SparsePages::Bits bits_in(Extent extent, const channel::PageBits& bits) {
 }
 
 }  // namespace
+
+// What a search finds holds only until the next fork.
+void Examiner::on_fork() {
+  has_forked_ = context_.channel.ends.both_have(channel::kMigrations);
+  search_.reset();
+  for (const Page page : std::exchange(sought_, {})) unsought_.insert(page);
+}
 
 void Examiner::note_dirty_pages() {
   if (!std::exchange(has_forked_, false)) return;
@@ -167,6 +177,7 @@ void Examiner::leave_to_children(std::span<const Page> pages) {
     if (memory[index].is_shared) {
       context_.table.set_state(page, PageState::shared_dirty);
       shared_.insert(page);
+      if (context_.replicas.record.fork != 0) unsought_.insert(page);
     } else {
       victims_.insert(page);
       if (context_.space.unprotect({page, 1})) inherited.on_write(page);
@@ -174,15 +185,35 @@ void Examiner::leave_to_children(std::span<const Page> pages) {
   }
 }
 
+void Examiner::excuse_inherited_pages(Instant now) {
+  if (search_ && !search_->is_done) return;
+  InheritedPages& inherited = context_.table.inherited;
+  for (const Page page : search_ ? search_->inherited : std::vector<Page>()) {
+    if (context_.table.state(page) != PageState::shared_dirty) continue;
+    excuse(page);
+    if (inherited.is_guarded(page)) inherited.note_untouched(page);
+  }
+  search_.reset();
+  sought_.clear();
+  if (unsought_.empty() || now < next_search_) return;
+  const auto end = std::ranges::next(unsought_.begin(), kPagesInASearch, unsought_.end());
+  sought_.assign(unsought_.begin(), end);
+  unsought_.erase(unsought_.begin(), end);
+  search_ = context_.surroundings.find_inherited(sought_);
+  next_search_ = now + kBetweenSearches;
+}
+
 // They take the frames that its quota still has, and beyond those only a quarter of the free ones, so that no
 // fault waits for them all to leave.
 Instant Examiner::look_at_shared(Instant now) {
   if (context_.table.count(PageState::shared_dirty) == 0) {
     shared_.clear();
+    unsought_.clear();
     is_taking_back_ = false;
     return kNever;
   }
   if (now < next_look_) return is_taking_back_ ? next_look_ : next_look_ + kBetweenIdleLooks;
+  excuse_inherited_pages(now);
   std::vector<Page> pages;
   auto next = shared_.lower_bound(next_shared_);
   while (next != shared_.end() && pages.size() < kPagesInALook) {
@@ -197,7 +228,8 @@ Instant Examiner::look_at_shared(Instant now) {
   const std::vector<PhysicalPage> memory = context_.surroundings.memory_of(pages);
   std::vector<Page> alone;
   for (size_t index = 0; index < pages.size(); ++index) {
-    if (memory[index].is_present() && !memory[index].is_shared) alone.push_back(pages[index]);
+    if (memory[index].is_present() && (!memory[index].is_shared || !must_examine(pages[index])))
+      alone.push_back(pages[index]);
   }
   // An examination unmaps every page in its window for a while, which says nothing of the children.
   const size_t seen =
@@ -210,6 +242,7 @@ Instant Examiner::look_at_shared(Instant now) {
   for (const Page page : std::span(alone).first(frames)) {
     shared_.erase(page);
     add_victim(page);
+    if (!must_examine(page)) context_.table.inherited.lent.lend(page);
   }
   next_look_ = now + (!is_taking_back_ ? kBetweenLooksAtShared : frames == 0 ? kWaitForFreeFrames : 0ms);
   return next_look_;

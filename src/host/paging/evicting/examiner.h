@@ -10,6 +10,9 @@
 //
 // A page that a child maps cannot be migrated, and so stays. Its leaving would free no memory, and the child
 // pays for it, so it gives its frame up. It takes one again when it is written, or the children have let go.
+//
+// A child's page that an older process maps needs no examination (see arena/sharers.h). So a child has the
+// pages that stay looked for there, unless it remembers that it has never written them.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -35,7 +38,7 @@ class Examiner {
   // For a fork that an earlier daemon saw, once the extent's pages have been entered.
   void note_dirty_pages_in(Extent extent);
   // While orders are held, for a fork that is about to happen.
-  void on_fork() { has_forked_ = context_.channel.ends.both_have(channel::kMigrations); }
+  void on_fork();
   // Once they are no longer held.
   void note_dirty_pages();
   [[nodiscard]] bool must_examine(Page dirty) const { return has_forked_ || unexamined_.contains(dirty); }
@@ -77,6 +80,7 @@ class Examiner {
   std::vector<Page> begin(PageRange window, size_t order);
   void leave_to_children(std::span<const Page> pages);
   [[nodiscard]] bool take_victim(Page page);
+  void excuse_inherited_pages(Instant now);
 
   Context& context_;
   bool has_forked_ = false;  // Since `unexamined_` was made.
@@ -85,6 +89,10 @@ class Examiner {
   absl::btree_set<Page> victims_;
   absl::btree_set<Page> shared_;
   std::vector<Examined> examined_;
+  absl::btree_set<Page> unsought_;  // A child's shared pages, until it knows which older processes map.
+  std::vector<Page> sought_;        // Some of those.
+  std::shared_ptr<Unsharing> search_;
+  Instant next_search_{};
   Page next_victim_ = 0;
   Page next_shared_ = 0;
   Instant next_look_{};
