@@ -42,8 +42,7 @@ class Relative {
       enter(page);
       ++inherited_;
     }
-    membership_ = run.join(
-        0, usage_.held, record_, [] {}, now);
+    membership_ = run.join(0, usage_.held, record_, [] {}, now);
     report();
   }
 

@@ -39,17 +39,16 @@ std::vector<Page> still_shared(const Context& context, std::span<const Page> pag
   return shared;
 }
 
-// A page may be written just before it is protected, and is then no longer shared. Until that is known, the
-// channel says what it does while zeros are shown, for the same reasons: see zero_pages.cpp.
+// A page may be written just before it is protected, and is then no longer shared. So from before the first
+// look, the channel must say what it does while zeros are shown, for the same reasons: see zero_pages.cpp.
 void guard_if_shared(Context& context, std::span<const Page> lifted, Budget& budget) {
+  channel::Channel& channel = context.channel;
   const std::vector<Page> pages = still_shared(context, lifted);
   if (pages.empty()) return;
-  channel::Channel& channel = context.channel;
   InheritedPages& inherited = context.table.inherited;
   std::vector<ResidentRun> runs;
   for (const Page page : pages) append_resident(runs, page, /*dirty=*/true);
   const bool had_guards = channel.guarded_as_parent.exchange(true);
-  channel.getting_zeros = PageRange{pages.front(), pages.back() + 1 - pages.front()};
   InheritedPages::mark_guarded(channel.guarded, runs);
   bool is_sure = true;
   for (const ResidentRun& run : runs) is_sure &= context.space.protect(run.pages);
@@ -65,7 +64,6 @@ void guard_if_shared(Context& context, std::span<const Page> lifted, Budget& bud
     }
   }
   if (all_lifted) channel.guarded_as_parent = had_guards;
-  channel.getting_zeros = PageRange{};
   std::ignore = budget.spend(static_cast<int>(runs.size()));
 }
 
@@ -74,8 +72,13 @@ void guard_if_shared(Context& context, std::span<const Page> lifted, Budget& bud
 bool guard_unwritten_pages(Context& context, Budget& budget) {
   constexpr int kForEachExtent = 32;
   InheritedPages& inherited = context.table.inherited;
-  while (inherited.has_lifted() && budget.spend(kForEachExtent))
-    guard_if_shared(context, inherited.take_some_lifted(), budget);
+  while (inherited.has_lifted() && budget.spend(kForEachExtent)) {
+    const std::vector<Page> lifted = inherited.take_some_lifted();
+    if (lifted.empty()) continue;
+    context.channel.getting_zeros = PageRange{lifted.front(), lifted.back() + 1 - lifted.front()};
+    guard_if_shared(context, lifted, budget);
+    context.channel.getting_zeros = PageRange{};
+  }
   return !inherited.has_lifted();
 }
 

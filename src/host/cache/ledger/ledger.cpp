@@ -209,9 +209,10 @@ void Ledger::displace_neighbours(RunEntry& run, uint64_t spare) {
 
 std::vector<Holdup> Ledger::holdups() const {
   const auto is_short = [](const RunEntry& run) {
-    return run.allowance < run.quota && std::ranges::any_of(run.members, [](const Member& member) {
-             return !member.stalled && member.demand > member.target;
-           });
+    return run.allowance < run.quota &&
+           std::ranges::any_of(
+               run.members,
+               [](const Member& member) { return !member.stalled && member.demand > member.target; });
   };
   std::vector<Holdup> found;
   for (const RunEntry& run : runs_) {

@@ -21,7 +21,7 @@ Member* rightful_owner(RunEntry& run) {
 
 // Of its relatives that are children. One that is stopped gives nothing up, and may be waiting for its
 // parent.
-uint64_t sum_of_children(const Member& parent, uint64_t Member::*frames) {
+uint64_t sum_of_children(const Member& parent, uint64_t Member::* frames) {
   return sum_of(parent.run->members, [&](const Member& member) {
     return &member != &parent && member.is_copy() && !member.stalled ? member.*frames : 0;
   });

@@ -173,6 +173,31 @@ TEST_F(PagesLeftToAChild, DoNotIfTheyAreInSwap) {
   EXPECT_FALSE(eviction_.delays_fork(now_));
 }
 
+// A thread writes a page, for a futex call, as late as it can without seeing that it must wait.
+class PageWrittenForTheKernel : public PagesLeftToAChild {
+ protected:
+  [[nodiscard]] std::vector<PhysicalPage> memory_of(std::span<const Page> pages) const override {
+    is_written_ |= channel_.getting_zeros.load().contains(kWritten);
+    std::vector<PhysicalPage> memory;
+    for (const Page page : pages) memory.push_back(is_written_ && page == kWritten ? kOwn : memory_);
+    return memory;
+  }
+  bool protect(PageRange pages) override {
+    EXPECT_FALSE(pages.contains(kWritten));
+    return true;
+  }
+
+  static constexpr Page kWritten = first_page_of(2) + 5;
+
+  mutable bool is_written_ = false;
+};
+
+TEST_F(PageWrittenForTheKernel, IsNeverProtected) {
+  examine(2);
+  EXPECT_EQ(context_.table.count(PageState::shared_dirty), first_page_of(3) - 1);
+  EXPECT_EQ(channel_.getting_zeros.load().count, 0);
+}
+
 // The process is a child itself, and its parent maps the first page of the third extent.
 class PagesOfAChildThatHasForked : public PagesLeftToAChild {
  protected:

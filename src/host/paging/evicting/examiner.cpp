@@ -161,15 +161,19 @@ Examiner::Findings Examiner::finish() {
 }
 
 // A write would make a copy, so the pages are guarded. One that is written just before that may be one that
-// must stay writable, and is no longer shared.
+// must stay writable, and is no longer shared. Its writer waits while the channel says so, and only a look
+// that comes after that can rule it out.
 void Examiner::leave_to_children(std::span<const Page> pages) {
   if (pages.empty()) return;
   InheritedPages& inherited = context_.table.inherited;
   std::vector<ResidentRun> runs;
-  for (const Page page : pages) {
-    if (!context_.channel.staying_at_fork.test(page)) append_resident(runs, page, /*dirty=*/true);
-  }
   context_.gate.close();
+  context_.channel.getting_zeros = PageRange{pages.front(), pages.back() + 1 - pages.front()};
+  const std::vector<PhysicalPage> before = context_.surroundings.memory_of(pages);
+  for (size_t index = 0; index < pages.size(); ++index) {
+    if (before[index].is_shared && !context_.channel.staying_at_fork.test(pages[index]))
+      append_resident(runs, pages[index], /*dirty=*/true);
+  }
   for (const ResidentRun& run : runs) inherited.guard_parent(context_.channel, {&run, 1}, context_.space);
   const std::vector<PhysicalPage> memory = context_.surroundings.memory_of(pages);
   for (size_t index = 0; index < pages.size(); ++index) {
@@ -183,6 +187,7 @@ void Examiner::leave_to_children(std::span<const Page> pages) {
       if (context_.space.unprotect({page, 1})) inherited.on_write(page);
     }
   }
+  context_.channel.getting_zeros = PageRange{};
 }
 
 void Examiner::excuse_inherited_pages(Instant now) {
