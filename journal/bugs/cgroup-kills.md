@@ -21,4 +21,10 @@ Pressure notices from the kernel were not built. They come only once the cgroup 
 **Also tried,** once each, under version 2 on Linux 6.12 in an emulated machine. Beside a job of over 90 MiB in a cgroup of 128, a newcomer took 64. The cgroup killed twice. With `memory.high` set by hand to 120 MiB it killed nobody, and the job came down to 49 MiB, but the newcomer took 50 s.
 The likely cause is that the kernel throttles the evictor as well. It was not built, since the cgroup is not the daemon's to change, and version 1 has no such setting.
 
+**Tried again,** once each, in the same kind of machine, beside a job of 28 MiB in a cgroup of 48. A newcomer that took 28 got both killed. With `memory.high` at 44 MiB it took 43 s, and with swap 21 s, and nobody was killed. The machine was very busy, so only the kills count.
+So the kill can be avoided only if the kernel can make the newcomer wait, or take pages by itself.
+
+**Letting the kernel take clean pages** with `MADV_FREE` was tried in a small program, without farfence, under version 1. It freed 96 MiB lazily in a cgroup of 128, and a jump of 64 then killed nobody.
+But reading a file of 256 MiB there took all 96, unless each page was touched again for every MiB that was read. The kernel takes such pages as readily as cached files, so any scan of a file would empty a reservation. And dirty pages, as in the test, would still leave at the link's pace. It was not built.
+
 **Test.** `test_local_memory_that_jumps_in_a_cgroup_kills_nobody`, in `tests/faults/cache/test_fence.py`.
