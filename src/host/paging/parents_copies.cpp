@@ -39,17 +39,16 @@ std::vector<Page> still_shared(const Context& context, std::span<const Page> pag
   return shared;
 }
 
-// A page may be written just before it is protected, and is then no longer shared. Until that is known, the
-// channel says what it does while zeros are shown, for the same reasons: see zero_pages.cpp.
+// A page may be written just before it is protected, and is then no longer shared. So from before the first
+// look, the channel must say what it does while zeros are shown, for the same reasons: see zero_pages.cpp.
 void guard_if_shared(Context& context, std::span<const Page> lifted, Budget& budget) {
+  channel::Channel& channel = context.channel;
   const std::vector<Page> pages = still_shared(context, lifted);
   if (pages.empty()) return;
-  channel::Channel& channel = context.channel;
   InheritedPages& inherited = context.table.inherited;
   std::vector<ResidentRun> runs;
   for (const Page page : pages) append_resident(runs, page, /*dirty=*/true);
   const bool had_guards = channel.guarded_as_parent.exchange(true);
-  channel.getting_zeros = PageRange{pages.front(), pages.back() + 1 - pages.front()};
   InheritedPages::mark_guarded(channel.guarded, runs);
   bool is_sure = true;
   for (const ResidentRun& run : runs) is_sure &= context.space.protect(run.pages);
@@ -65,7 +64,6 @@ void guard_if_shared(Context& context, std::span<const Page> lifted, Budget& bud
     }
   }
   if (all_lifted) channel.guarded_as_parent = had_guards;
-  channel.getting_zeros = PageRange{};
   std::ignore = budget.spend(static_cast<int>(runs.size()));
 }
 
@@ -74,15 +72,21 @@ void guard_if_shared(Context& context, std::span<const Page> lifted, Budget& bud
 bool guard_unwritten_pages(Context& context, Budget& budget) {
   constexpr int kForEachExtent = 32;
   InheritedPages& inherited = context.table.inherited;
-  while (inherited.has_lifted() && budget.spend(kForEachExtent))
-    guard_if_shared(context, inherited.take_some_lifted(), budget);
+  while (inherited.has_lifted() && budget.spend(kForEachExtent)) {
+    const std::vector<Page> lifted = inherited.take_some_lifted();
+    if (lifted.empty()) continue;
+    context.channel.getting_zeros = PageRange{lifted.front(), lifted.back() + 1 - lifted.front()};
+    guard_if_shared(context, lifted, budget);
+    context.channel.getting_zeros = PageRange{};
+  }
   return !inherited.has_lifted();
 }
 
 void ration_copies(Context& context) {
   PageTable& table = context.table;
-  if (table.mapped() <= context.frames.loose_copies() || context.frames.has_room_to_copy(table.mapped()))
-    return;
+  if (table.mapped() <= context.frames.loose_copies()) return;
+  const bool has_room = context.frames.has_room_to_copy(table.mapped());
+  if (has_room && !context.frames.must_ration_copies()) return;
   context.rations_copies.set(true);
   // One call protects many runs, and what lies between them. So no page there may be on its way in or out, or
   // have to stay writable.
@@ -91,15 +95,28 @@ void ration_copies(Context& context) {
     table.inherited.guard_parent(context.channel, std::exchange(runs, {}), context.space);
   };
   for (const Extent extent : context.map.open_extents()) {
-    for (Page page = first_page_of(extent); table.holds_any(extent) && page < first_page_of(extent + 1);
-         ++page) {
+    if (!table.holds_any(extent)) continue;
+    SparsePages::Bits mapped;
+    for (Page page = first_page_of(extent); page < first_page_of(extent + 1); ++page) {
       const PageState state = table.state(page);
+      mapped[page % kExtentPages] = is_mapped(state) && state != PageState::shared_dirty;
       const bool stays = context.channel.staying_at_fork.test(page);
       if (is_mapped_dirty(state) && !stays) append_resident(runs, page, /*dirty=*/true);
       if (stays || is_in_call(state) || state == PageState::moving) guard();
     }
+    table.inherited.lent.lend_only(extent, mapped);
   }
   guard();
+}
+
+void review_rationing(Context& context) {
+  LentPages& lent = context.table.inherited.lent;
+  if (context.rations_copies && !context.usage.is_rebuilding && !context.frames.must_ration_copies()) {
+    context.rations_copies.set(false);
+    context.copy_waits_since = kNever;
+    lent.forget_all();
+  }
+  lent.return_spent_frames(context.frames, context.table.held());
 }
 
 bool parent_may_copy(Context& context, Page page, Instant now) {
@@ -111,10 +128,14 @@ bool parent_may_copy(Context& context, Page page, Instant now) {
     if (is_guarded && may_copy_unseen(context)) lift_guards_around(context, page);
     return true;
   }
-  const Copying answer = context.frames.ask_to_copy();
-  context.rations_copies.set(answer != Copying::has_no_child);
+  LentPages& lent = context.table.inherited.lent;
+  if (!lent.contains(page)) return true;
   context.copy_waits_since = std::min(context.copy_waits_since, now);
-  if (answer == Copying::must_wait && now - context.copy_waits_since < kLongestWait) return false;
+  // A page that the children have let go of is not copied.
+  const auto is_alone = [&] { return !context.surroundings.memory_of({&page, 1})[0].is_shared; };
+  if (!context.frames.may_replace_page() && now - context.copy_waits_since < kLongestWait && !is_alone())
+    return false;
+  lent.forget(page);
   context.copy_waits_since = kNever;
   return true;
 }

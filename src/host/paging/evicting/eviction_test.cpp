@@ -173,5 +173,68 @@ TEST_F(PagesLeftToAChild, DoNotIfTheyAreInSwap) {
   EXPECT_FALSE(eviction_.delays_fork(now_));
 }
 
+// A thread writes a page, for a futex call, as late as it can without seeing that it must wait.
+class PageWrittenForTheKernel : public PagesLeftToAChild {
+ protected:
+  [[nodiscard]] std::vector<PhysicalPage> memory_of(std::span<const Page> pages) const override {
+    is_written_ |= channel_.getting_zeros.load().contains(kWritten);
+    std::vector<PhysicalPage> memory;
+    for (const Page page : pages) memory.push_back(is_written_ && page == kWritten ? kOwn : memory_);
+    return memory;
+  }
+  bool protect(PageRange pages) override {
+    EXPECT_FALSE(pages.contains(kWritten));
+    return true;
+  }
+
+  static constexpr Page kWritten = first_page_of(2) + 5;
+
+  mutable bool is_written_ = false;
+};
+
+TEST_F(PageWrittenForTheKernel, IsNeverProtected) {
+  examine(2);
+  EXPECT_EQ(context_.table.count(PageState::shared_dirty), first_page_of(3) - 1);
+  EXPECT_EQ(channel_.getting_zeros.load().count, 0);
+}
+
+// The process is a child itself, and its parent maps the first page of the third extent.
+class PagesOfAChildThatHasForked : public PagesLeftToAChild {
+ protected:
+  PagesOfAChildThatHasForked() {
+    context_.replicas.record.fork = 1;
+    examine(2);
+    look();
+    search_->inherited = {kInherited};
+    search_->is_done = true;
+  }
+  std::shared_ptr<Unsharing> find_inherited(std::vector<Page> /*pages*/) override {
+    return search_ = std::make_shared<Unsharing>();
+  }
+  void look() {
+    for (int looks = 0; looks < 12; ++looks) examiner_.look_at_shared(looked_at_ += 20ms);
+  }
+
+  static constexpr Page kInherited = first_page_of(2);
+
+  std::shared_ptr<Unsharing> search_;
+  Instant looked_at_ = now_;
+};
+
+TEST_F(PagesOfAChildThatHasForked, MayLeaveOnlyIfAnOlderProcessMapsThem) {
+  look();
+  EXPECT_FALSE(examiner_.must_examine(kInherited));
+  EXPECT_NE(context_.table.state(kInherited), PageState::shared_dirty);
+  EXPECT_EQ(context_.table.count(PageState::shared_dirty), first_page_of(3) - 1);
+}
+
+TEST_F(PagesOfAChildThatHasForked, StayIfThatWasFoundBeforeItsLastFork) {
+  examiner_.on_fork();
+  examiner_.note_dirty_pages();
+  look();
+  EXPECT_TRUE(examiner_.must_examine(kInherited));
+  EXPECT_EQ(context_.table.count(PageState::shared_dirty), first_page_of(3));
+}
+
 }  // namespace
 }  // namespace farfence::host
