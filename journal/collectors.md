@@ -43,10 +43,10 @@ A scratch build recorded each miss with its instruction, each arrival and each e
 |---|---|
 | The launcher sets a variable | It cannot see a script's `-Xmx`, and a young generation near the heap's size makes the JVM warn on standard output. Every child inherits it |
 | The preload starts the runtime again with more arguments | That changes the command line, by which `--owner` and `pgrep` know it |
-| **The preload answers the runtime's first `getenv`** | It sees the final arguments, and leaves no trace |
+| The preload answers the runtime's first `getenv` | It sees the final arguments, and leaves no trace. 0.7.0 did this, and [it was wrong](runtimes-get-advice.md) |
 
 A service with only a goal has no stated share, and so gets no young generation. ZGC's heap is shared memory, which is never far. OpenJDK 17 failed because its hints were ignored, so it now gets those addresses, and a message.
-That rule goes by the option, and not by the address, since G1 tries high addresses too.
+That rule went by the option, and [now goes by the address](bugs/zgc-from-an-options-file-does-not-start.md).
 
 ## Dense blocks
 

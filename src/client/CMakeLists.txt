@@ -45,7 +45,7 @@ add_library(farfence_preloaded OBJECT
   preload/code_layout.cpp preload/exec.cpp preload/fork.cpp preload/heaps.cpp preload/nudges.cpp preload/placement.cpp preload/preload.cpp
   preload/robust_mutexes.cpp preload/served_calls.cpp preload/zeroed_purges.cpp preload/thread_exit.cpp
   preload/early_memory.cpp preload/roll_calls.cpp preload/run_tie.cpp preload/sandbox.cpp preload/small_process.cpp
-  preload/splices.cpp preload/runtime_settings.cpp preload/runtimes.cpp
+  preload/splices.cpp
   preload/identity_calls.cpp preload/inheritance.cpp preload/cold_ranges.cpp preload/error_texts.cpp traps/discarded_signals.cpp
   traps/go_runtime.cpp traps/sigsys_mask.cpp traps/spare_stacks.cpp traps/trapped_calls.cpp)
 farfence_loaded_code(farfence_preloaded)
@@ -59,7 +59,7 @@ endfunction()
 farfence_preload_library(farfence-preload)
 add_subdirectory(look_ahead)
 
-add_library(farfence_launch STATIC launcher/launch.cpp $<TARGET_OBJECTS:farfence_door>
+add_library(farfence_launch STATIC launcher/launch.cpp launcher/runtime_advice.cpp $<TARGET_OBJECTS:farfence_door>
   $<TARGET_OBJECTS:farfence_invitation> $<TARGET_OBJECTS:farfence_detours>)
 target_link_libraries(farfence_launch PUBLIC farfence_base)
 add_dependencies(farfence_launch farfence-preload farfence-look-ahead)
@@ -70,7 +70,7 @@ farfence_unit_test(client_test
           memory/region_map_test.cpp
           memory/shortcuts_test.cpp os/move_pages_test.cpp
           os/libc_detours_test.cpp os/libc_sites_test.cpp preload/environment_test.cpp preload/executable_test.cpp
-          preload/runtime_settings.cpp preload/runtime_settings_test.cpp traps/programs_filter_test.cpp
+          traps/programs_filter_test.cpp
   LIBRARIES farfence_base farfence_client farfence_detours farfence_door farfence_invitation Zydis)
 # Apart, since another test diverts libc.
 farfence_unit_test(site_list_test SOURCES os/site_list_test.cpp LIBRARIES farfence_base farfence_detours)

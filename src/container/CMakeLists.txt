@@ -7,7 +7,7 @@ target_link_libraries(farfence-runc PRIVATE farfence_container Zydis)
 add_dependencies(farfence-runc farfence-launcher)
 
 # It runs in any image, so it is static. Debian has no static fmt, so what uses that is compiled again.
-add_executable(farfence-launcher launcher.cpp ../client/launcher/launch.cpp ../base/cgroups.cpp ../base/memory_limit.cpp)
+add_executable(farfence-launcher launcher.cpp ../client/launcher/launch.cpp ../client/launcher/runtime_advice.cpp ../base/cgroups.cpp ../base/memory_limit.cpp)
 target_link_libraries(farfence-launcher PRIVATE farfence_door farfence_invitation farfence_detours fmt::fmt-header-only)
 target_compile_options(farfence-launcher PRIVATE -fno-sanitize=all -ffunction-sections)
 target_link_options(farfence-launcher PRIVATE -fno-sanitize=all -static-pie LINKER:--gc-sections)

@@ -1,13 +1,11 @@
-"""A JVM or Node is given settings that suit far memory, where its user has set none."""
+"""A JVM or Node has just the options that it has natively. Its user is told which would suit far memory."""
 
-import json
-import os
 import subprocess
 
 import pytest
 
 from cgroups import MemoryCgroup, made_or_skipped
-from local_cluster import MiB
+from local_cluster import Cluster
 
 SIZES = """
 import com.sun.management.HotSpotDiagnosticMXBean;
@@ -16,23 +14,44 @@ import java.lang.management.ManagementFactory;
 public class Sizes {
   public static void main(String[] arguments) {
     var vm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-    System.out.printf("{\\"young\\": %s, \\"heap\\": %s, \\"inherited\\": \\"%s\\"}",
-                      vm.getVMOption("MaxNewSize").getValue(), vm.getVMOption("MaxHeapSize").getValue(),
-                      System.getenv("JAVA_TOOL_OPTIONS"));
+    for (String name : new String[] {"MaxNewSize", "MaxHeapSize", "UseZGC"}) System.out.println(vm.getVMOption(name));
+    System.out.println(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    System.out.println(System.getenv("JAVA_TOOL_OPTIONS"));
   }
 }
 """
-NODE = ["node", "-e", """console.log(JSON.stringify({
-    heap: v8.getHeapStatistics().heap_size_limit, inherited: process.env.NODE_OPTIONS, title: process.title}))"""]
-NOTICE = "--runtime-settings off"
+FILES = {
+    "Sizes.java": SIZES,
+    "heap.options": "-Xmx300m\n",
+    "heap.flags": "MaxHeapSize=314572800\n",
+    "zgc.options": "-XX:+UseZGC -Xmx300m\n",
+    "sizes.js": """console.log(require("v8").getHeapStatistics().heap_size_limit, process.execArgv,
+                               process.env.NODE_OPTIONS, process.title, process.noDeprecation)""",
+    "worker.js": """new (require("worker_threads").Worker)("./sizes.js", {
+                        resourceLimits: {maxOldGenerationSizeMb: 40, maxYoungGenerationSizeMb: 24}})""",
+    "snapshot.js": """require("v8").startupSnapshot.setDeserializeMainFunction(() => console.log("loaded"))""",
+    "node.env": "NODE_OPTIONS=--title=mine --max-old-space-size=500\n",
+    # As a tracing agent adds its own option.
+    "agent.c": r"""
+        #include <stdio.h>
+        #include <stdlib.h>
+        __attribute__((constructor)) static void add_option(void) {
+          char both[4096];
+          snprintf(both, sizeof both, "%s --no-deprecation", getenv("NODE_OPTIONS") ?: "");
+          setenv("NODE_OPTIONS", both, 1);
+        }""",
+}
+JAVA = "java -XX:ActiveProcessorCount=2"
+HIDING = "`--runtime-settings off` hides this advice"
 
 
 @pytest.fixture(scope="module")
-def java(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("java")
-    (folder / "Sizes.java").write_text(SIZES)
-    subprocess.run(["javac", folder / "Sizes.java"], check=True)
-    return lambda *options: ["java", "-XX:ActiveProcessorCount=2", *options, "-cp", str(folder), "Sizes"]
+def folder(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("runtimes")
+    for name, text in FILES.items():
+        (folder / name).write_text(text)
+    subprocess.run("javac Sizes.java && gcc -shared -fPIC -o agent.so agent.c", shell=True, cwd=folder, check=True)
+    return folder
 
 
 @pytest.fixture
@@ -41,46 +60,69 @@ def cgroup():
         yield made
 
 
-@pytest.fixture
-def cluster(make_cluster):
-    return make_cluster(cache="256M", donor_size="1G")
+@pytest.fixture(scope="module")
+def cluster():
+    with Cluster(cache="256M", donor_size="1G") as cluster:
+        yield cluster
 
 
-def sizes_under(cluster, command, variables={}, cgroup=None, **terms):
-    """Also returns what was said on standard error."""
-    result = subprocess.run([*map(str, cluster.prefix(commit="touch", **terms)), *command], env=os.environ | variables,
-                            preexec_fn=cgroup and cgroup.enter, capture_output=True, text=True, timeout=120)
-    assert result.returncode == 0, result.stderr
-    return json.loads(result.stdout), result.stderr
+def run(words, folder, cgroup=None):
+    result = subprocess.run(words, cwd=folder, preexec_fn=cgroup and cgroup.enter, capture_output=True,
+                            text=True, timeout=120)
+    assert result.returncode == 0, result.stdout + result.stderr
+    return result.stdout, result.stderr
 
 
-def test_a_jvm_behind_a_script_gets_a_young_generation_that_fits(cluster, java):
-    script = ["sh", "-c", '"$@"', "sh"]
-    sizes, said = sizes_under(cluster, script + java(), {"JAVA_TOOL_OPTIONS": "-Xmx400m"}, reserve="160M")
-    assert sizes == {"young": 16 * MiB, "heap": 400 * MiB, "inherited": "-Xmx400m"}
-    assert said.count(NOTICE) == 1 and "-Xmn16m" in said
+@pytest.mark.parametrize("script", [
+    f"{JAVA} Sizes",
+    f"{JAVA} -Xmx400m Sizes",
+    f"{JAVA} @heap.options Sizes",
+    f"{JAVA} -XX:VMOptionsFile=heap.options Sizes",
+    f"{JAVA} -XX:Flags=heap.flags Sizes",
+    f"JAVA_TOOL_OPTIONS=-Xmx400m {JAVA} Sizes",
+    f"JDK_JAVA_OPTIONS=-Xms64m {JAVA} Sizes",
+    f"_JAVA_OPTIONS=-Xmx8m {JAVA} -Xmx400m Sizes",
+    "node sizes.js",
+    "node --max-old-space-size=500 sizes.js",
+    "NODE_OPTIONS=--title=mine node sizes.js",
+    "node --env-file=node.env sizes.js",
+    "node worker.js",
+    "LD_PRELOAD=$LD_PRELOAD:./agent.so node sizes.js",
+])
+def test_a_service_in_a_cgroup_has_the_options_that_it_has_natively(cgroup, cluster, folder, script):
+    words = ["sh", "-c", script]
+    assert run(cluster.prefix(commit="touch", reserve="128M") + words, folder, cgroup) == run(words, folder, cgroup)
 
 
-@pytest.mark.parametrize("options, terms", [(["-Xmn40m"], {}), ([], {"runtime_settings": "off"})])
-def test_a_jvms_user_has_the_last_word(cluster, java, options, terms):
-    sizes, said = sizes_under(cluster, java("-Xmx400m", *options), reserve="160M", **terms)
-    assert sizes["young"] >= 40 * MiB and said == ""
+def test_node_loads_a_snapshot_that_was_built_natively(cluster, folder):
+    node = ["node", "--snapshot-blob", "app.blob"]
+    run([*node, "--build-snapshot", "snapshot.js"], folder)
+    assert run(cluster.prefix(commit="touch", reserve="128M") + node, folder)[0] == "loaded\n"
 
 
-@pytest.mark.parametrize("padding", [0, 300])
-def test_node_gets_a_young_generation_that_fits_and_keeps_its_users_options(cluster, padding):
-    variables = {"NODE_OPTIONS": "--title=mine" + " " * padding + " --max-old-space-size=500"}
-    sizes, said = sizes_under(cluster, NODE, variables, reserve="128M")
-    assert sizes == {"heap": (500 + 3 * 4) * MiB, "inherited": variables["NODE_OPTIONS"], "title": "mine"}
-    assert said.count(NOTICE) == 1
+@pytest.mark.parametrize("runtime, young, heap", [("java", "-Xmn12m", "-Xmx"),
+                                                  ("node", "--max-semi-space-size=4", "--max-old-space-size")])
+def test_its_user_is_told_what_to_set(cgroup, cluster, folder, runtime, young, heap):
+    def advice(cgroup=None, **terms):
+        return run(cluster.prefix(commit="touch", **terms) + ["env", runtime, "--version"], folder, cgroup)[1]
+
+    assert f"give it {young};" in advice(reserve="128M")
+    assert f"give it {young};" in advice(limit="128M", **{"class": "latency"})
+    assert "give it" not in advice(limit="128M")
+    assert f"without {heap}," in advice(cgroup)
+    assert advice(cgroup, reserve="128M").count(HIDING) == 1
+    assert advice(cgroup, reserve="128M", runtime_settings="off") == ""
 
 
-def test_no_runtime_sizes_its_heap_by_the_cgroup(cgroup, cluster, java):
-    for command in java(), NODE:
-        assert sizes_under(cluster, command, cgroup=cgroup)[0]["heap"] > 512 * MiB
-        assert sizes_under(cluster, command, cgroup=cgroup, runtime_settings="off")[0]["heap"] < 512 * MiB
+@pytest.mark.parametrize("command", [
+    f"{JAVA} -XX:+UseZGC -Xmx300m Sizes", f"{JAVA} @zgc.options Sizes", "javac -J-XX:+UseZGC -J-Xmx300m --version"])
+def test_zgc_runs_and_its_user_is_told_that_its_heap_stays_local(cluster, folder, command):
+    output, said = run(cluster.prefix(commit="touch") + command.split(), folder)
+    assert output == run(command.split(), folder)[0]
+    assert said.count("ZGC keeps its heap in shared memory") == 1
 
 
-def test_zgc_runs_and_its_user_is_told_that_its_heap_stays_local(cluster, java):
-    sizes, said = sizes_under(cluster, java("-XX:+UseZGC", "-Xmx400m"), reserve="160M")
-    assert sizes["heap"] == 400 * MiB and "ZGC keeps its heap in shared memory" in said
+@pytest.mark.parametrize("heap", ["-Xmx31g", "-Xmx100g -XX:ObjectAlignmentInBytes=256"])
+def test_no_other_collector_is_taken_for_it(cluster, folder, heap):
+    said = run(cluster.prefix(commit="touch", runtime_settings="off") + f"{JAVA} -Xms32m {heap} Sizes".split(), folder)[1]
+    assert said == ""

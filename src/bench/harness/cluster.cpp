@@ -104,7 +104,7 @@ void Cluster::give(const std::string& run, uint64_t bytes) const {
 
 Command Cluster::run(const std::string& name, uint64_t reserve_bytes, uint64_t limit_bytes,
                      unsigned further_host) const {
-  Command words = command("run") + Command{"--name=" + name} + options_.run_options;
+  Command words = command("run") + Command{"--name=" + name, "--runtime-settings=off"} + options_.run_options;
   if (!options_.dir.empty()) words.push_back(fmt::format("--host={}", options_.host + further_host));
   if (limit_bytes == 0) limit_bytes = reserve_bytes;
   if (reserve_bytes > 0) words.push_back(fmt::format("--reserve={}", reserve_bytes));

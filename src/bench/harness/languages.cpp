@@ -1,5 +1,7 @@
 #include "bench/harness/languages.h"
 
+#include "base/young_generation.h"
+
 namespace farfence::bench {
 
 Command command_to_run(const std::string& source, const std::filesystem::path& folder,
@@ -22,6 +24,12 @@ Command command_to_run(const std::string& source, const std::filesystem::path& f
     return {folder / path.stem()};
   }
   return path.extension() == ".js" ? Command{"node", "--expose-gc", path} : Command{"python3", path};
+}
+
+Command suited_to_share(Command program, uint64_t share_bytes) {
+  if (const std::string option = young_generation_option(program.front(), share_bytes); !option.empty())
+    program.insert(program.begin() + 1, option);
+  return program;
 }
 
 }  // namespace farfence::bench

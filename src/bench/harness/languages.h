@@ -10,4 +10,7 @@ namespace farfence::bench {
 Command command_to_run(const std::string& source, const std::filesystem::path& folder,
                        uint64_t java_heap_bytes);
 
+// With the option that `farfence run` advises for a service with that share of the cache, if there is one.
+Command suited_to_share(Command program, uint64_t share_bytes);
+
 }  // namespace farfence::bench

@@ -16,6 +16,7 @@ namespace {
 constexpr unsigned kHabitRounds = 3;
 constexpr uint64_t kJavaHeapBytes = kGiB;
 constexpr uint64_t kHabitSlackBytes = 16 * kMiB;
+constexpr uint64_t kFirstShareBytes = 4 * kHabitSlackBytes;
 
 struct Habit {
   std::string name;
@@ -69,7 +70,8 @@ class HabitTwins {
         habit_(habit),
         run_(allocator.name + "-" + habit.name),
         native_(preloading(allocator) + program),
-        far_(preloading(allocator) + cluster.run(run_, 4 * kHabitSlackBytes) + program),
+        far_(preloading(allocator) + cluster.run(run_, kFirstShareBytes) +
+             suited_to_share(program, kFirstShareBytes)),
         seeds_(seed) {}
 
   std::vector<Figure> measure(const std::string& row, Duration turn) {

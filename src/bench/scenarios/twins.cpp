@@ -25,7 +25,7 @@ Twins::Twins(const Setup& setup, const GraphStore& options)
       options_(options),
       graph_(vertices_of(options), options.hot_share,
              options.is_service() ? Adjacency::Edges::shuffled : Adjacency::Edges::sorted, setup.seed),
-      native_(start("natively", {}, {})),
+      native_(start("natively", {}, 0, {})),
       whole_bytes_(weigh_native()),
       cluster_(cluster_options()) {
   // Loading misses at random, so a graph is given room for everything. The mix is timed without.
@@ -33,18 +33,19 @@ Twins::Twins(const Setup& setup, const GraphStore& options)
   const Census before(cluster_);
   far_ = start("into far memory",
                cluster_.run(kFarTwinsRun, local_bytes, options.mix ? local_bytes : ample_bytes()),
-               cluster_.daemons());
+               local_bytes, cluster_.daemons());
   loading_ = Census(cluster_).since(before, {kFarTwinsRun});
   cluster_.give(kFarTwinsRun, ample_bytes());
   if (!options.is_service()) await_rest();
 }
 
-Twins::Twin Twins::start(const char* where, const Command& prefix, const std::vector<pid_t>& daemons) const {
+Twins::Twin Twins::start(const char* where, const Command& prefix, uint64_t share_bytes,
+                         const std::vector<pid_t>& daemons) const {
   show_progress(fmt::format("loading {} {}", format_size(options_.bytes), where));
   Twin twin;
   Queries queries;
   if (options_.is_service()) {
-    auto service = std::make_unique<WalkedService>(options_.server, prefix, graph_, setup_.seed);
+    auto service = std::make_unique<WalkedService>(options_.server, prefix, share_bytes, graph_, setup_.seed);
     queries = service->queries();
     twin.server = std::move(service);
   } else {

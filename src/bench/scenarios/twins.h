@@ -51,7 +51,8 @@ class Twins {
   [[nodiscard]] const Paging& loading() const { return loading_; }
 
  private:
-  [[nodiscard]] Twin start(const char* where, const Command& prefix, const std::vector<pid_t>& daemons) const;
+  [[nodiscard]] Twin start(const char* where, const Command& prefix, uint64_t share_bytes,
+                           const std::vector<pid_t>& daemons) const;
   [[nodiscard]] uint64_t weigh_native() const;
   [[nodiscard]] uint64_t bytes_of(double share) const;
   [[nodiscard]] uint64_t ample_bytes() const;

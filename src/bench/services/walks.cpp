@@ -38,11 +38,11 @@ Command service_in(const std::string& language, const std::filesystem::path& fol
 
 }  // namespace
 
-WalkedService::WalkedService(const std::string& language, const Command& prefix, const Adjacency& graph,
-                             uint64_t seed)
+WalkedService::WalkedService(const std::string& language, const Command& prefix, uint64_t share_bytes,
+                             const Adjacency& graph, uint64_t seed)
     : graph_(graph), seed_(seed), versions_(graph.size()) {
-  start(prefix + service_in(language, folder(), graph.size() * kLinkedVertexBytes) + Command{socket()},
-        {"collect\n", "0\n"});
+  const Command service = service_in(language, folder(), graph.size() * kLinkedVertexBytes);
+  start(prefix + suited_to_share(service, share_bytes) + Command{socket()}, {"collect\n", "0\n"});
   load();
 }
 

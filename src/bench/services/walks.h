@@ -12,8 +12,10 @@ inline constexpr uint64_t kLinkedVertexBytes = 1000;
 
 class WalkedService final : public Server {
  public:
-  // Runs the service after `prefix`, and returns once it holds the graph.
-  WalkedService(const std::string& language, const Command& prefix, const Adjacency& graph, uint64_t seed);
+  // Runs the service after `prefix`, and returns once it holds the graph. Natively it has no share of a
+  // cache.
+  WalkedService(const std::string& language, const Command& prefix, uint64_t share_bytes,
+                const Adjacency& graph, uint64_t seed);
 
   // A query walks from a popular vertex to 16 of its neighbours, and three in ten go on to four of each of
   // theirs. One in ten first replaces the post.

@@ -20,6 +20,7 @@
 #include "base/memory_limit.h"
 #include "base/result.h"
 #include "client/evictor/later_calls.h"
+#include "client/launcher/runtime_advice.h"
 #include "client/os/kernel_files.h"
 #include "client/os/libc_names.h"
 #include "client/os/site_list.h"
@@ -177,6 +178,16 @@ MaybeFailure open_run(Invitation invitation) {
   return failure || !has_terms(invitation) ? failure : stand_in_line(invitation);
 }
 
+// Here, and not in the runtime's own process, whose standard error a script may be reading.
+void advise(const std::vector<std::string>& command, const channel::RunSpec& spec, const MemoryBound& bound) {
+  if (spec.heap != channel::Heap::far || spec.runtimes == channel::Runtimes::left_alone) return;
+  const uint64_t share = spec.reserve_bytes != 0 ? spec.reserve_bytes : spec.limit_bytes;
+  const std::string advice =
+      runtime_advice(command, {.share_bytes = spec.is_latency_class() ? share : 0,
+                               .in_memory_cgroup = bound.kind != MemoryBound::Kind::machine});
+  if (!advice.empty()) std::fprintf(stderr, "farfence: %s\n", advice.c_str());
+}
+
 void invite(const Invitation& invitation, const std::string& library, const Prospect& program) {
   if (!has_terms(invitation)) setenv("FARFENCE_SOCKET", invitation.socket.sun_path, 1);
   if (is_older_glibc(program.loader.c_str())) add_preload(kLibpthread);
@@ -222,10 +233,9 @@ LaunchFailure launch_as(Place place, Invitation& invitation, const std::vector<s
           spec.look_ahead != channel::LookAhead::absent ? try_calls_of_looks() : std::nullopt)
     return {failure->reason.c_str()};
   if (starts_small(spec)) spec.small_heaps = count_small_heaps(bound);
-  if (spec.runtimes == channel::Runtimes::suited && bound.kind != MemoryBound::Kind::machine)
-    spec.runtimes = channel::Runtimes::suited_in_cgroup;
   if (const MaybeFailure failure = place == Place::first ? open_run(invitation) : std::nullopt)
     return {failure->reason.c_str()};
+  if (place == Place::first) advise(command, spec, bound);
   if (prospect.kind != Prospect::Kind::refused) invite(invitation, *library, prospect);
   if (const MaybeFailure failure =
           place == Place::first && spec.attaches_late == 0 ? filter_run() : std::nullopt)

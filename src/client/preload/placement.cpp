@@ -2,13 +2,13 @@
 
 #include <link.h>
 
+#include <bit>
 #include <cstring>
 #include <mutex>
 
 #include "client/memory/spare_mappings.h"
 #include "client/os/libc_names.h"
 #include "client/preload/heaps.h"
-#include "client/preload/runtimes.h"
 #include "client/preload/served_calls.h"
 #include "client/traps/go_runtime.h"
 
@@ -30,19 +30,28 @@ bool is_for_code_nearby(uintptr_t hint, size_t bytes) {
          (is_near(auxiliary_value(AT_PHDR)) || is_near(reinterpret_cast<uintptr_t>(&divide_arena)));
 }
 
-// Newer JVMs demand the low addresses that older ones hinted at. Both do without them if they must. ZGC's are
-// higher, and it cannot.
-bool is_for_low_java_heap(uintptr_t address, int protection, int flags) {
+bool has_jvm() {
   const auto is_jvm = [](dl_phdr_info* object, size_t, void*) {
     return std::strstr(object->dlpi_name, "/libjvm.so") != nullptr ? 1 : 0;
   };
-  return flags == (kAnonymous | MAP_FIXED_NOREPLACE) && protection == PROT_NONE && address < kBelowZgc &&
-         for_each_object(is_jvm, nullptr) != 0;
+  return for_each_object(is_jvm, nullptr) != 0;
 }
 
-// Older JVMs only hint at the addresses that ZGC needs.
-bool is_for_zgc(uintptr_t hint, int protection) {
-  return has_zgc() && protection == PROT_NONE && hint >= kBelowZgc && hint < kWindowAddress;
+// Newer JVMs demand the low addresses that older ones hinted at. Both do without them if they must. ZGC's are
+// higher, and it cannot.
+bool is_for_low_java_heap(uintptr_t address, int protection, int flags) {
+  return flags == (kAnonymous | MAP_FIXED_NOREPLACE) && protection == PROT_NONE && address < kBelowZgc &&
+         has_jvm();
+}
+
+// ZGC marks its references with single high bits, so the first address that it asks for is a power of two. No
+// other collector's is, up there. Says so, once.
+bool is_for_zgc(uintptr_t address, int protection) {
+  static constinit std::atomic<bool> has_zgc = false;
+  if (protection != PROT_NONE || address <= kBelowZgc || address >= kWindowAddress) return false;
+  if (std::has_single_bit(address) && has_jvm() && !has_zgc.exchange(true))
+    complain({"ZGC keeps its heap in shared memory, which cannot be far. Use G1, which is Java's default"});
+  return has_zgc;
 }
 
 // InnoDB, .NET, GHC and Kuzu map more than fits, and use it from the bottom. So it begins in the arena.
@@ -69,10 +78,12 @@ std::optional<long> place_specially(Attachment& attachment, const SystemCall& ca
   const auto protection = static_cast<int>(arguments[2]);
   const auto flags = static_cast<int>(arguments[3]);
   if (is_for_low_java_heap(address, protection, flags)) return -EEXIST;
+  const bool is_zgcs =
+      is_for_zgc(address, protection);  // Older JVMs only hint at the addresses that it needs.
   if ((flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0 ||
       !attachment.calls.would_place_far(protection, flags))
     return std::nullopt;
-  if ((is_for_code_nearby(address, bytes) && !early.is_continued_by(call)) || is_for_zgc(address, protection))
+  if ((is_for_code_nearby(address, bytes) && !early.is_continued_by(call)) || is_zgcs)
     return SpareMappings::call_beside(attachment.host.mutex, SYS_mmap, arguments);
   if (bytes > kVastBytes && (protection == PROT_NONE || (protection == kReadWrite &&
                                                          attachment.host.evictor.channel().commits_on_touch)))

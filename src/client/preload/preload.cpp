@@ -22,7 +22,6 @@
 #include "client/preload/placement.h"
 #include "client/preload/roll_calls.h"
 #include "client/preload/run_tie.h"
-#include "client/preload/runtimes.h"
 #include "client/preload/sandbox.h"
 #include "client/preload/served_calls.h"
 #include "client/preload/small_process.h"
@@ -324,7 +323,6 @@ void ready_older_libc(int argc, char** arguments, char** environment) {
   bool misses_functions = false;
   MaybeFailure failure = divert_calls(*own_attachment, handle_preloaded_call, site_list);
   if (!failure) failure = replace_functions(misses_functions);
-  if (!failure) failure = prepare_runtime(invitation->hello.spec, arguments, environment);
   if (failure) give_up(failure->reason.view());
   farfence_process_8.attach_in_run = attach_when_asked;
   if (invitation->hello.spec.heap == channel::Heap::far) {
