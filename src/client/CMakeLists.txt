@@ -45,7 +45,7 @@ add_library(farfence_preloaded OBJECT
   preload/code_layout.cpp preload/exec.cpp preload/fork.cpp preload/heaps.cpp preload/nudges.cpp preload/placement.cpp preload/preload.cpp
   preload/robust_mutexes.cpp preload/served_calls.cpp preload/zeroed_purges.cpp preload/thread_exit.cpp
   preload/early_memory.cpp preload/roll_calls.cpp preload/run_tie.cpp preload/sandbox.cpp preload/small_process.cpp
-  preload/splices.cpp
+  preload/futex_words.cpp preload/splices.cpp
   preload/identity_calls.cpp preload/inheritance.cpp preload/cold_ranges.cpp preload/error_texts.cpp traps/discarded_signals.cpp
   traps/go_runtime.cpp traps/sigsys_mask.cpp traps/spare_stacks.cpp traps/trapped_calls.cpp)
 farfence_loaded_code(farfence_preloaded)

@@ -11,6 +11,7 @@ add_library(jemalloc_stand_in SHARED behaviour/support/allocator.cpp)
 
 add_executable(behaviour
   behaviour/support/paged.cpp
+  behaviour/abandoned_call_test.cpp
   behaviour/break_test.cpp
   behaviour/ending_test.cpp
   behaviour/fork_test.cpp

@@ -77,9 +77,7 @@ bool find_libc_sites(std::span<const int> numbers, std::string_view list, LibcSi
   const bool is_apart = !libpthread.code.empty();
   const auto is_accounted_for = [&](int number) {
     const bool is_too_new = is_apart && (number == SYS_clone3 || number == SYS_close_range);
-    const bool may_be_cancelled = number == SYS_vmsplice;  // From 2.41 one function makes all those calls.
-    return is_too_new || may_be_cancelled ||
-           std::ranges::count(sites.calls.all(), number, &Site::number) != 0 ||
+    return is_too_new || std::ranges::count(sites.calls.all(), number, &Site::number) != 0 ||
            std::ranges::count(sites.libpthreads_calls.all(), number, &Site::number) != 0;
   };
   return find_calls(objects.libc, numbers, sites.calls) &&

@@ -25,6 +25,7 @@
 #include "client/preload/sandbox.h"
 #include "client/preload/served_calls.h"
 #include "client/preload/small_process.h"
+#include "client/preload/splices.h"
 #include "client/preload/zeroed_purges.h"
 #include "client/traps/call_filter.h"
 #include "client/traps/rings.h"
@@ -252,6 +253,11 @@ int own_msync(uintptr_t address, size_t bytes, int flags) {
   return static_cast<int>(own_syscall(SYS_msync, address, bytes, flags, 0, 0, 0));
 }
 
+long own_vmsplice(int pipe, uintptr_t ranges, size_t count, unsigned flags) {
+  return as_from_libc(
+      handle_libcs_vmsplice(*own_attachment, {static_cast<uint32_t>(pipe), ranges, count, flags}));
+}
+
 // Without a pad, the heap would have to grow and be filled again at the next allocation.
 int own_malloc_trim(size_t pad) {
   return libcs_malloc_trim(heap_is_far ? std::max(pad, kTrimPadBytes) : pad);
@@ -281,6 +287,7 @@ MaybeFailure replace_functions(bool& missed_any) {
   const auto replacements =
       std::to_array<Replacement>({{"syscall", own_syscall},
                                   {"msync", own_msync},
+                                  {"vmsplice", own_vmsplice},
                                   {"malloc_trim", own_malloc_trim, &libcs_malloc_trim},
                                   {"pthread_create", own_pthread_create, &libcs_pthread_create},
                                   {"tgkill", own_tgkill, &libcs_tgkill},

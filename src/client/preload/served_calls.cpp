@@ -13,13 +13,13 @@
 #include "client/preload/diverted_calls.h"
 #include "client/preload/exec.h"
 #include "client/preload/fork.h"
+#include "client/preload/futex_words.h"
 #include "client/preload/identity_calls.h"
 #include "client/preload/nudges.h"
 #include "client/preload/robust_mutexes.h"
 #include "client/preload/roll_calls.h"
 #include "client/preload/splices.h"
 #include "client/preload/thread_exit.h"
-#include "client/traps/futexes.h"
 #include "client/traps/rings.h"
 #include "client/traps/trapped_calls.h"
 
@@ -129,21 +129,6 @@ long handle_range_call(Attachment& attachment, const SystemCall& call) {
     default:
       return calls.mincore(address, bytes, third);
   }
-}
-
-// The word's page is dirty and stays for the whole call.
-std::optional<long> handle_futex(const Arena& arena, const SystemCall& call) {
-  const auto command = static_cast<int>(call.arguments[1] & kFutexCommandBits);
-  const auto* operation =
-      std::ranges::find(kWritingFutexOperations, command, &WritingFutexOperation::command);
-  if (operation == kWritingFutexOperations.end()) return std::nullopt;
-  const uintptr_t word = call.arguments[operation->argument];
-  if (!arena.holds(word)) return std::nullopt;
-
-  bring_in_to_stay(arena, word);  // If the page may not be written, the call itself says so.
-  const long result = own_system_call(SYS_futex, call.arguments);
-  let_go(arena, word);
-  return result;
 }
 
 bool unshares_descriptors(const SystemCall& call) {

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "client/evictor/sigbus_guard.h"
+#include "client/preload/futex_words.h"
 #include "client/traps/discarded_signals.h"
 #include "client/traps/thread_variable.h"
 
@@ -123,7 +124,9 @@ std::optional<long> handle_sigprocmask(const SystemCall& call) {
                                             bool may_block_sigsys) {
   const bool was_blocked = seems_blocked();
   if (may_block_sigsys) unblock_traps();
+  const std::optional<Page> futex_word = let_futex_word_go();
   reinterpret_cast<Handler>(handler)(signal, info, context);
+  if (futex_word) keep_futex_word(*futex_word);
   if (seems_blocked() != was_blocked) seems_blocked() = was_blocked;
 }
 
