@@ -99,10 +99,11 @@ bool ProgramsPages::is_staying(Page page) const {
          !is_under_order(*channel_, page) && channel_->resident.test(page);
 }
 
+// Any look may be wrong, since it reads old copies. A first write would take room, or keep it.
 void ProgramsPages::note_write(uintptr_t address) {
   const uint64_t page = arena_->page_of(address);
-  if (page < kArenaPages && arena_->is_far_and_writable(page) && !channel_->unprotected.test(page))
-    hint(page, /*for_write=*/true);
+  if (page >= kArenaPages || !arena_->is_far_and_writable(page) || channel_->unprotected.test(page)) return;
+  if (channel_->used.test(page) || !channel_->on_touch.test(extent_of(page))) hint(page, /*for_write=*/true);
 }
 
 void ProgramsPages::hint(Page page, bool for_write) {
