@@ -8,6 +8,9 @@ By reading, such a handler can also run at the very start of the next trap or nu
 
 **Cause.** The signal was left unblocked for having no handler, and nothing sees an inline `rt_sigaction`.
 
-**Why it is open.** The filter could trap that call, but a trap kills a thread that has blocked `SIGSYS`, as runtimes do while they reset their handlers. That was not tried.
+**Why it is open.** We tried having the filter trap that call for the four signals that are ignored by default. The test below then passed 4 runs of 4. But a trap kills a thread that has blocked `SIGSYS`, and a filter cannot see a mask, or read the new action.
+Go's children died of it in `test_go.py`, and so did a C program that blocks every signal, resets `SIGCHLD` and unblocks them, all inline. Both run today. Go could be patched again, but nothing tells us of the others. A certain death is worse than this race, so the trap was taken out.
+
+The only other cure is to block those signals during each call, which brings back [the other bug](ignored-signal-cuts-writes-short.md).
 
 **Test.** `FirstInlineHandler.WaitsForACallThatIsUnderWay`, an expected failure.
