@@ -124,5 +124,5 @@ def test_zgc_runs_and_its_user_is_told_that_its_heap_stays_local(cluster, folder
 
 @pytest.mark.parametrize("heap", ["-Xmx31g", "-Xmx100g -XX:ObjectAlignmentInBytes=256"])
 def test_no_other_collector_is_taken_for_it(cluster, folder, heap):
-    said = run(cluster.prefix(commit="touch", runtime_settings="off") + f"{JAVA} -Xms32m {heap} Sizes".split(), folder)[1]
-    assert said == ""
+    prefix = cluster.prefix(commit="touch", runtime_settings="off")
+    assert run(prefix + f"{JAVA} -Xms32m {heap} Sizes".split(), folder)[1] == ""

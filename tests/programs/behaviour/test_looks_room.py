@@ -23,7 +23,8 @@ __attribute__((noinline)) void query(uint64_t seed, int number) {
 }
 
 int main(void) {
-  char* log = mmap(0, (BATCHES + 1) * 2L * SEGMENT, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  char* log = mmap(0, (BATCHES + 1) * 2L * SEGMENT, PROT_READ | PROT_WRITE,
+                   MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   log += -(uintptr_t)log % SEGMENT;
   table = malloc(WORDS * sizeof *table);
   for (size_t i = 0; i < WORDS; ++i) table[i] = i;
