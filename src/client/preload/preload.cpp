@@ -22,10 +22,10 @@
 #include "client/preload/placement.h"
 #include "client/preload/roll_calls.h"
 #include "client/preload/run_tie.h"
-#include "client/preload/runtimes.h"
 #include "client/preload/sandbox.h"
 #include "client/preload/served_calls.h"
 #include "client/preload/small_process.h"
+#include "client/preload/splices.h"
 #include "client/preload/zeroed_purges.h"
 #include "client/traps/call_filter.h"
 #include "client/traps/rings.h"
@@ -253,6 +253,11 @@ int own_msync(uintptr_t address, size_t bytes, int flags) {
   return static_cast<int>(own_syscall(SYS_msync, address, bytes, flags, 0, 0, 0));
 }
 
+long own_vmsplice(int pipe, uintptr_t ranges, size_t count, unsigned flags) {
+  return as_from_libc(
+      handle_libcs_vmsplice(*own_attachment, {static_cast<uint32_t>(pipe), ranges, count, flags}));
+}
+
 // Without a pad, the heap would have to grow and be filled again at the next allocation.
 int own_malloc_trim(size_t pad) {
   return libcs_malloc_trim(heap_is_far ? std::max(pad, kTrimPadBytes) : pad);
@@ -282,6 +287,7 @@ MaybeFailure replace_functions(bool& missed_any) {
   const auto replacements =
       std::to_array<Replacement>({{"syscall", own_syscall},
                                   {"msync", own_msync},
+                                  {"vmsplice", own_vmsplice},
                                   {"malloc_trim", own_malloc_trim, &libcs_malloc_trim},
                                   {"pthread_create", own_pthread_create, &libcs_pthread_create},
                                   {"tgkill", own_tgkill, &libcs_tgkill},
@@ -324,7 +330,6 @@ void ready_older_libc(int argc, char** arguments, char** environment) {
   bool misses_functions = false;
   MaybeFailure failure = divert_calls(*own_attachment, handle_preloaded_call, site_list);
   if (!failure) failure = replace_functions(misses_functions);
-  if (!failure) failure = prepare_runtime(invitation->hello.spec, arguments, environment);
   if (failure) give_up(failure->reason.view());
   farfence_process_8.attach_in_run = attach_when_asked;
   if (invitation->hello.spec.heap == channel::Heap::far) {
