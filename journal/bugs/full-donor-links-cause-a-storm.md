@@ -10,6 +10,7 @@
 2. Rates are in bytes. As they fall, writes get shorter, down to one page, so a link that is short of packets carries still less.
 3. Heartbeats wait in the same queue.
 4. Late replies brought on probes and small datagrams. That is [partly fixed](../calm-on-separate-machines.md#what-fed-the-storm): it allows for 200 ms at most, and not for a wait at the donor.
+5. Once donors are called silent, writes nearly cease, and trials keep the storm going. A model counted 90-550 packets of trials a second from one host of 48 programs, on links that passed 1,200 in all. `Trials::send_lap` is not paced by the link, and its limit is for each host.
 
 **Leads.** Let a host's processes take turns in a window that is smaller than their number, and let them share messages. Give the fleet's model a cost for each packet, so that it can judge that.
 

@@ -11,6 +11,12 @@
 
 So it is older than [the allowance for late replies](../calm-on-separate-machines.md#what-fed-the-storm). 0.6.1 was not tried.
 
-**Cause.** It was not traced, and no fix was tried. We do not know whether the repair stays on that path, or only lacks processor time. Begin with `crawls()` in `src/donor/sync_source.h`, and `Repair::go_around`.
+**Cause,** which a model traced later. It is in the target, and is no lack of processor time. No fix has been tried.
+
+1. `RateFinder::count_lost` holds a peer's first eight losses against the node's own link, which can cut that to its floor of 100 Mbit/s.
+2. Later losses are not counted, so the cut seems to have cured them. Only `kForgetAfter` lifts it, after 10 s. With that at 18 s, the stall lasted 18 s.
+3. Meanwhile the pulls are spaced out, and time out before the window fills. `SyncSourceLink::on_settled` counts only time with a full window, so `crawls()` stays false, and `Repair::go_around` is never called.
+
+[A detour into the same rack](detour-stays-in-a-lossy-rack.md) is a second cause, and lasts ten times as long.
 
 **Test.** `test_a_repair_goes_around_a_lossy_path_between_two_donors`, in `tests/faults/repair/test_slow_repairs.py`. Its limits and workload are unchanged.

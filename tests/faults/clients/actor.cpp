@@ -112,6 +112,10 @@ long fill(long mib, long stride) {
   return result < 0 ? result : write_all(0);
 }
 
+long lock(long mib, long /*unused*/) {
+  return outcome(mlock(area.base(), mib != 0 ? mib * kMiB : area.bytes()));
+}
+
 long leak(long /*unused*/, long /*unused*/) {
   static std::array<volatile char, 256 * kMiB> never_far;
   for (size_t at = 0; at < never_far.size(); at += kPageBytes) never_far[at] = 1;
@@ -232,7 +236,7 @@ constexpr Verb kVerbs[] = {
        const int result = mprotect(area.base(), area.bytes(), static_cast<int>(how));
        return outcome(result != 0 ? result : madvise(area.base(), area.bytes(), MADV_PAGEOUT));
      }},
-    {"lock", [](long, long) { return outcome(mlock(area.base(), area.bytes())); }},
+    {"lock", lock},  // MIB
     {"move", [](long, long) { return area.move(); }},
     {"free-former-at-sigbus", free_at_sigbus},  // MICROSECONDS that the handler takes
     // Other memory.
