@@ -53,7 +53,7 @@ struct Fleet::Parts {
 
   std::atomic<bool> leaving = false;
   Address own_address;
-  bool restoring = state.options.restoring;
+  std::atomic<bool> restoring = state.options.restoring;
   std::vector<Told> told;
   uint64_t ticks = 0;
 };
@@ -129,6 +129,8 @@ void Fleet::finish_restoring() {
     watch.pulse_of(static_cast<DonorIndex>(donor)).hurry({});
   parts_->state.wake();
 }
+
+bool Fleet::is_restoring() const { return parts_->restoring; }
 
 Instant Fleet::tick(Sender& sender, Instant now) {
   std::unique_lock lock(parts_->state.mutex);

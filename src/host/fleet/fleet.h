@@ -58,6 +58,8 @@ class Fleet {
   // Where operators can ask this host. Donors pass it on.
   void set_own_address(Address address);
   void finish_restoring();
+  // Until then, some of the host's extents are in no count.
+  [[nodiscard]] bool is_restoring() const;
   // Heartbeats say from now on that the daemon is about to stop.
   void begin_leaving();
   // Frees copies that no partition has claimed, once it is not restoring.
