@@ -111,6 +111,10 @@ enum class Call : uint32_t {
   unshare,
   unshare_local,  // The same for so many local pages, at the address in `bytes`.
   fill,           // Begins to fill the range's writable, empty pages with zeros, as far as frames are free.
+  // For pages that the process may not read, and whose writes it holds. The answer's value is how many of the
+  // first are absent and hold only zeros. If none, the first has been mapped, and others may follow. It is
+  // refused as `invalid` if that one is lost, and as `busy` if no frame comes free.
+  fetch,
 };
 
 inline constexpr uint32_t kMostLocalPages = 1 << 14;

@@ -213,7 +213,8 @@ Result<Holdings> Holdings::read(const Settings& settings) {
 
 Result<> prepare_start(const Settings& settings, const Holdings& holdings, host::HostOptions& options) {
   FARFENCE_TRY(prepare_node(settings, holdings.keys, options));
-  const auto state = host::StatePlace::find(options.state_dir, options.socket_path);
+  const auto state =
+      host::StatePlace::find({options.identity_dir, options.state_dir, options.listen, options.socket_path});
   FARFENCE_TRY(of_option(settings, "state-dir", state));
   options.state_dir = state->present;
   FARFENCE_TRY(prepare_cache(settings, holdings, options));

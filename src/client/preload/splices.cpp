@@ -53,8 +53,11 @@ std::optional<long> send_far_pages(Attachment& attachment, const Arguments& argu
     if (!programs_mask) programs_mask = keep_handlers_out();
     make_page_stay(page);
     // In place of an empty page, Linux too gives the pipe zeros of its own.
-    if (channel.used.test(page) && !channel.unprotected.test(page))
-      arena.on_pages(SYS_madvise, {page, 1}, MADV_POPULATE_WRITE);
+    if (!channel.used.test(page) || channel.unprotected.test(page) ||
+        arena.on_pages(SYS_madvise, {page, 1}, MADV_POPULATE_WRITE) != -EINVAL)
+      return;
+    const std::lock_guard lock(arena.mutex());
+    arena.rewrite_read_only(page);
   });
   if (!programs_mask) return std::nullopt;
   const long result = own_system_call(SYS_vmsplice, arguments);

@@ -1,8 +1,6 @@
 #include "host/daemon/arena/sharers.h"
 
-#include <linux/kcmp.h>
 #include <sys/mman.h>
-#include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -59,6 +57,16 @@ Birth living_thread_of(const Birth& process) {
     if (const Birth thread(std::stoi(task.path().filename())); thread.stack != 0) return thread;
   }
   return process;
+}
+
+// The line of its maps that names the process's channel. A fork passes no channel on, so this tells address
+// spaces apart, also where kcmp is forbidden.
+std::string channel_of(int tid) {
+  std::ifstream maps(fmt::format("/proc/{}/maps", tid));
+  for (std::string line; std::getline(maps, line);) {
+    if (line.find(" /memfd:farfence-channel-") != std::string::npos) return line;
+  }
+  return {};
 }
 
 // The kernel maps this one wherever local memory has only been read.
@@ -128,13 +136,14 @@ class Sharers {
     std::vector<int> younger;
     const Birth own(pid_);
     const uint64_t stack = Birth(tid_).stack;  // Its first thread may have ended.
+    const std::string channel = channel_of(tid_);
     if (own.tick == 0) return younger;
     for (const int pid : all_process_ids()) {
       const Birth other(pid);
       const Birth thread = living_thread_of(other);
       if (pid == pid_ || other.tick == 0 || thread.stack != stack) continue;
       // As after vfork. A copy for it would be one for this process.
-      if (syscall(SYS_kcmp, tid_, thread.pid, KCMP_VM, 0, 0) == 0) continue;
+      if (channel_of(thread.pid) == channel) continue;
       if (other.is_after(own)) {
         younger.push_back(thread.pid);
         continue;

@@ -131,6 +131,8 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
       if (call.pages.count > kExtentPages) return Refusal::invalid;
       Prefetch(context_, loader_, eviction_).start({.ranges = {call.pages}, .for_write = true});
       return Refusal::none;
+    case Kind::fetch:
+      return fetch(call, now);
     case Kind::lacks_room:
       call.value = context_.committed(call.pages.first) ? 0 : 1;
       return Refusal::none;
@@ -337,6 +339,30 @@ Calls::Verdict Calls::flush(Call& call) {
   return end_slice(call);
 }
 
+Calls::Verdict Calls::fetch(Call& call, Instant now) {
+  constexpr Duration kPatienceForFrame = 250ms;
+  if (call.pages.count == 0 || call.pages.count > kExtentPages) return Refusal::invalid;
+  const PageTable& table = context_.table;
+  const auto is_absent_as = [&](Page page, wire::Version version) {
+    return table.state(page) == PageState::absent && table.version(page) == version;
+  };
+  const Page first = call.pages.first;
+  while (call.value < call.pages.count && is_absent_as(first + call.value, 0)) ++call.value;
+  if (call.value != 0) return Refusal::none;
+  if (is_absent_as(first, kLostVersion)) return Refusal::invalid;
+
+  for (Page page = first; page < call.pages.end(); ++page) {
+    if (table.state(page) == PageState::outbox && !outbox_.shown(page) &&
+        context_.space.install({page, 1}, outbox_.contents(page), /*writable=*/false).pages != 0)
+      outbox_.show(page);
+  }
+  Prefetch(context_, loader_, eviction_).start({.ranges = {call.pages}, .stored_only = true});
+  const PageState state = table.state(first);
+  if (is_readable(state) || (state == PageState::outbox && outbox_.shown(first))) return Refusal::none;
+  if (state != PageState::absent || !call.refused_at) call.refused_at = now;
+  return now - *call.refused_at < kPatienceForFrame ? Verdict() : Refusal::busy;
+}
+
 Calls::Verdict Calls::unshare(Call& call) {
   Examiner& examiner = eviction_.examiner();
   const bool is_far = call.kind == Kind::unshare;
@@ -398,7 +424,9 @@ Calls::Verdict Calls::await_copies(Call& call, Instant now) {
     repair_wait_.emplace(context_.replicas, context_.fleet, repair_, charge_.claim(), now);
     repair_wait_->wait_as_child();
   }
-  return context_.table.lost() > call.lost_before ? Refusal::replicas : repair_wait_->step(now);
+  if (context_.table.lost() > call.lost_before) return Refusal::replicas;
+  // It was granted with two copies. If no repair can be had, it goes on with one, as its parent does.
+  return repair_wait_->step(now) ? Verdict(Refusal::none) : std::nullopt;
 }
 
 // A daemon that is stopping leaves the call to the next.
@@ -465,6 +493,12 @@ Calls::Verdict Calls::try_fork(Call& call, Outgoing& outgoing, Instant now) {
     snapshot_.reset();
     call.value = 0;
     return Refusal::none;
+  }
+  // A refusal would kill the child, so it waits for the donors as a read would.
+  if (is_resumed && verdict == Refusal::replicas) {
+    snapshot_.reset();
+    call.begun = false;
+    return std::nullopt;
   }
   if (verdict) lost_snapshot_.reset();
   return verdict;

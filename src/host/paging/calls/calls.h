@@ -61,6 +61,7 @@ class Calls {
   Verdict unback(Call& call);
   Verdict discard(Call& call);
   Verdict flush(Call& call);
+  Verdict fetch(Call& call, Instant now);
   Verdict unshare(Call& call);
   Verdict take_in(PageRange pages);
   channel::Refusal look_before_fork(Call& call, Instant now);
