@@ -18,4 +18,11 @@ In a cgroup of 64 MiB, a reservation of 53 is granted, and its service is killed
 
 **Tests.** `test_many_small_heaps_do_not_overfill_a_cgroup` and `test_a_reservation_that_does_not_fit_beside_the_first_local_memory`. The expected failure is `test_many_workers_that_each_rewrite_a_small_heap`, in `tests/faults/cache/test_cgroup_kills.py`.
 
-Another model found that twenty workers of 12 MiB are still killed in a cgroup of 128. A worker gives its place for a small heap back when it becomes paged, but its 9 MiB stay local. `test_many_workers_that_each_outgrow_a_small_heap` shows that, and is expected to fail.
+**Third fix.** Another model found that twenty workers of 12 MiB were still killed in a cgroup of 128. A worker gave its place back when it became paged, though its 9 MiB stayed local. It now keeps the place, and the run peaks at 106 MiB.
+So in a cgroup, a run's later processes become paged at 3 MiB for as long as the earlier ones live. The test is `test_many_workers_that_each_outgrow_a_small_heap`.
+
+**Weighed for the rest,** by reading.
+
+- To refuse a `fork` that finds no place would fail workers that only read the heap, which run natively.
+- To make every process in a cgroup paged at 3 MiB would give wrappers in Python a paged process's limits, and each worker could still copy those 3.
+- A child that finds no place could copy its early pages to far memory, since it has no pins or locks. That needs early mappings to lie in the arena from the start, as the break does. It is the likely fix, and was not built.

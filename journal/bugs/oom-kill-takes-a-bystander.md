@@ -12,7 +12,12 @@ The first reproduction had no such kill in 40 rounds.
 
 **Cost.** 128 KiB for each paged process. A run with 150 small workers took 122 MiB of its cgroup, against 101.
 
-**Still open.** It only makes the race rarer. And a process under a seccomp filter that is not farfence's, as in most containers, gets no ballast, since that filter might kill it for `memfd_create`. There it was 19 of 24 on those busy cores.
-Nor does one whose `RLIMIT_NOFILE` is under 128, or whose `RLIMIT_FSIZE` is under 128 KiB.
+**Second fix.** A process under a seccomp filter that is not farfence's, as in most containers, got no ballast, since that filter might kill it for `memfd_create`. There it was 19 of 24 on those busy cores.
+Now the daemon makes the file, and sends it with its last answer. The evictor only writes to it, which it must be allowed anyway. An older library ignores it.
+Under a filter, on a machine with a load of over 100, bystanders were killed in 12 of 12 runs of 0.7.0, and now in 1 of 28.
 
-**Tests,** in `tests/faults/cache/test_cgroup_kills.py`: `test_the_ballast_that_makes_that_rare_gives_way_to_low_limits`, and the expected failure `test_bystanders_of_a_program_that_leaks_local_memory`.
+**Still open.** It only makes the race rarer. As we understand the kernel, it stops waiting for a victim once that one's last thread has begun to exit, which can be before the evictor has closed its files.
+We found no way for the daemon's call to fail where it would kill. To keep a victim in sight, one of its threads would have to outlast `SIGKILL`.
+A process whose `RLIMIT_NOFILE` is under 128, or whose `RLIMIT_FSIZE` is under 128 KiB, has no ballast.
+
+**Tests,** in `tests/faults/cache/test_cgroup_kills.py`: `test_a_program_under_a_seccomp_filter_has_ballast_too`, `test_the_ballast_that_makes_that_rare_gives_way_to_low_limits`, and the expected failure `test_bystanders_of_a_program_that_leaks_local_memory`.

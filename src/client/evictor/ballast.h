@@ -7,10 +7,14 @@
 
 namespace farfence::client {
 
+// The daemon makes the file, since a seccomp filter might kill for that. Whoever writes a page pays for it.
 // Paging goes on if this fails.
-inline void take_on_ballast() {
+inline void fill_ballast(int file) {
   constexpr size_t kBytes = 128 << 10;
-  sys(SYS_fallocate, sys(SYS_memfd_create, "farfence-ballast", MFD_CLOEXEC), 0, 0, kBytes);
+  static constinit std::array<char, 8 << 10> zeros{};
+  for (size_t filled = 0; filled < kBytes; filled += zeros.size()) {
+    if (sys(SYS_write, file, zeros.data(), zeros.size()) < 0) return;
+  }
 }
 
 }  // namespace farfence::client

@@ -112,7 +112,7 @@ void DaemonSocket::say(std::span<const std::byte> message, std::span<const int> 
   sent_ = sys_uninterrupted(SYS_sendmsg, fd_, &out.header, MSG_NOSIGNAL);
 }
 
-MaybeFailure DaemonSocket::await_answer(std::span<int> received) {
+MaybeFailure DaemonSocket::await_answer(std::span<int> received, bool are_optional) {
   channel::Answer answer;
   Packet in(&answer, sizeof answer, received.size());
   const auto receive = [&] { return sys_uninterrupted(SYS_recvmsg, fd_, &in.header, MSG_CMSG_CLOEXEC); };
@@ -132,6 +132,7 @@ MaybeFailure DaemonSocket::await_answer(std::span<int> received) {
     received = received.first(received.size() - std::popcount(~stripes_));
   if (!received.empty() &&
       (in.header.msg_controllen == 0 || in.rights.header.cmsg_len != CMSG_LEN(received.size_bytes()))) {
+    if (are_optional) return std::nullopt;
     return kernel_failure("receive descriptors from the host daemon", -EMFILE);
   }
   std::copy_n(in.rights.descriptors.begin(), received.size(), received.begin());

@@ -35,7 +35,7 @@ class DaemonSocket {
   MaybeFailure greet(const Invitation& invitation, std::span<int> received);
   // await_answer must follow, and reports any failure.
   void say_ready(const channel::Ready& ready, std::span<const int> descriptors);
-  MaybeFailure await_answer(std::span<int> received = {});
+  MaybeFailure await_answer(std::span<int> received = {}, bool are_optional = false);
   [[nodiscard]] channel::StripeSet stripes_received() const { return stripes_; }
   [[nodiscard]] channel::Refusal refusal() const { return refusal_; }  // Of the last answer.
 

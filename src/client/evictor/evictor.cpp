@@ -163,16 +163,20 @@ MaybeFailure Evictor::join_daemon() {
   assistants_.open(*channel_, ready_.doorbell, clone_flags_);
   if (auto failure = try_later_calls()) return failure;
   sys(SYS_chdir, "/");               // Keeps no file system busy.
-  if (!may_have_foreign_filter()) {  // One might kill for either.
+  if (!may_have_foreign_filter()) {  // One might kill for that.
     // In a run it tries again, if the program takes rules of its own.
     if (const long result = give_up_files_and_ports(); result < 0 && ready_.is_alone != 0)
       return kernel_failure("give the evictor thread Landlock rules", result);
-    if (has_descriptors_to_spare()) take_on_ballast();
   }
+  const bool wants_ballast = has_descriptors_to_spare();
   if (auto failure = own_filters != 0 ? confine_this_thread() : std::nullopt) return failure;
 
   // A daemon that has died since it enrolled the process has left it to the next.
-  if (auto failure = socket.await_answer(); failure && channel_->members.evictor_inode == 0) return failure;
+  int ballast = -1;
+  if (auto failure = socket.await_answer({&ballast, wants_ballast ? 1U : 0U}, /*are_optional=*/true);
+      failure && channel_->members.evictor_inode == 0)
+    return failure;
+  if (ballast >= 0) fill_ballast(ballast);
   if (auto failure = remover_.register_staging(second_userfaultfd)) return failure;
   if (own_filters != 0) return std::nullopt;
   if (auto failure = filter_library()) return failure;

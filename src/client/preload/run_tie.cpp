@@ -35,8 +35,12 @@ bool take_place(long tie, off_t place) {
   return false;
 }
 
+void unmap_tie() {
+  if (mapping >= 0) sys(SYS_munmap, std::exchange(mapping, -1), kPageBytes);
+}
+
 void keep_by_mapping(long tie) {
-  untie_from_run();
+  unmap_tie();
   mapping = map_own(kPageBytes, PROT_NONE, MAP_PRIVATE, static_cast<int>(tie));
   sys(SYS_close, tie);
 }
@@ -73,7 +77,7 @@ bool has_place_for_small_heap(const Invitation& invitation) {
 }
 
 void untie_from_run() {
-  if (mapping >= 0) sys(SYS_munmap, std::exchange(mapping, -1), kPageBytes);
+  if (places_holder != sys(SYS_getpid)) unmap_tie();
 }
 
 TieForExec::TieForExec(const Invitation& invitation) {

@@ -9,7 +9,8 @@ namespace farfence::client {
 void tie_to_run(const Invitation& invitation);
 // It takes one, if it has none and one is free.
 bool has_place_for_small_heap(const Invitation& invitation);
-// Once the process has attached, since the daemon then watches it and its children.
+// Once the process has attached, since the daemon then watches it and its children. But one that has a place
+// keeps it, as its early memory stays local.
 void untie_from_run();
 
 class TieForExec {

@@ -105,7 +105,6 @@ def test_many_workers_that_each_rewrite_a_small_heap(make_cgroup, make_rig):
     assert_no_kill(cgroup, parent, "repeat 40; sleep 100000; child; write", seconds=1)
 
 
-@pytest.mark.known_bug("first-local-memory-overfills-a-cgroup", **shows_a_kill)
 def test_many_workers_that_each_outgrow_a_small_heap(make_cgroup, make_rig):
     rig, cgroup = make_rig(cache="128M", donor_mib=2048, unbacked=True), make_cgroup(128)
     parent = Actor(rig, "parent", cgroup=cgroup, attach="late")
@@ -164,14 +163,21 @@ def test_bystanders_of_a_program_that_leaks_local_memory(make_cgroup, rig, step,
         assert not holds_within(1.5, lambda: any(each.poll() for each in bystanders)), "a bystander was killed too"
 
 
+def ballast_kib(pid):
+    tasks = Path(f"/proc/{pid}/task")
+    wait_until(lambda: len(list(tasks.iterdir())) == 2, what="the evictor's assistants to end")
+    return sum(file.stat().st_blocks // 2 for file in tasks.glob("*/fd/*") if "ballast" in os.readlink(file))
+
+
+def test_a_program_under_a_seccomp_filter_has_ballast_too(rig):
+    assert ballast_kib(Actor(rig, "job", "fill 16", "read", limit="4M", under=A_FILTER).pid) >= 128
+
+
 @pytest.mark.parametrize(("limits", "has_it"), [([], True), (["--nofile=16"], False), (["--fsize=0"], False)])
 def test_the_ballast_that_makes_that_rare_gives_way_to_low_limits(rig, limits, has_it):
     program = rig.spawn([*rig.prefix(limit="4M", attach=None), "prlimit", *limits, ACTOR])
     assert ask(program, "fill 16; read") == "0"
-    tasks = Path(f"/proc/{program.pid}/task")
-    wait_until(lambda: len(list(tasks.iterdir())) == 2, what="the evictor's assistants to end")
-    kib = sum(file.stat().st_blocks // 2 for file in tasks.glob("*/fd/*") if "ballast" in os.readlink(file))
-    assert (kib >= 128) == has_it
+    assert (ballast_kib(program.pid) >= 128) == has_it
 
 
 @pytest.mark.guest("6.12")

@@ -202,7 +202,8 @@ void Handshake::conclude(const Outcome& outcome) {
     watched_.reset();
   }
   if (outcome) {
-    connection_.answer({});
+    const Fd ballast(memfd_create("farfence-ballast", MFD_CLOEXEC));  // See client/evictor/ballast.h.
+    connection_.answer({}, ballast ? std::vector{ballast.get()} : std::vector<int>());
   } else {
     connection_.refuse(outcome.error().refusal, outcome.error().reason);
   }
