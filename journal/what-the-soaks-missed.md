@@ -17,4 +17,5 @@ Three lessons hold beyond these.
 - **Recording slows a thread too much for some races.** With every read recorded, the sweep made 2,000 to 10,000 reads a second on a loaded machine, and eight programs lost no page in 25 s.
   With one read in 63 recorded, one of four lost a page in that time.
 
-Against 0.7.0, `test_soak_of_calls_through_takeovers` read old contents after a discard, and `test_soak_of_returning_stores` lost 27 MiB, each in its first run of 80 s.
+Against 0.7.0, `test_soak_of_calls_through_takeovers` read old contents after a discard, and `test_soak_of_returning_stores` lost 27 MiB, each in its first run of 80 s. With the quick sweep, the first also meets the `SIGBUS` of `mlock`.
+With the fixes, two seeds of each held, at 80 to 100 s.

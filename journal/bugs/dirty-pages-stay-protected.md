@@ -17,4 +17,4 @@ A new daemon also guards each protected page whose `unprotected` bit is set. Eve
 
 **Cost.** Such a process counts as a parent from then on, so its first write after each later takeover takes the partition's lock. The simulator checks its books at every step.
 
-**Tests.** `DirtyButProtected.*` in `src/host/paging/partition/rebuild_test.cpp`. The simulator's programs now hold ranges in vain, and `tests/sim/page_books.cpp` requires that every dirty page is unprotected or guarded.
+**Tests.** `DirtyButProtected.*` in `src/host/paging/partition/rebuild_test.cpp`. The simulator's programs now hold ranges in vain, and `tests/sim/page_books.cpp` requires that every dirty page is unprotected or guarded. Without the guard at a takeover, one of the first 500 seeds fails.

@@ -23,6 +23,7 @@ def soon(condition, seconds):
 def stop_in_call(process, number):
     """Stops it at the end of that system call, in any thread but farfence's own."""
     def is_stopped():
+        assert process.poll() is None, f"the program ended with status {process.returncode}"
         return all(stat.rpartition(") ")[2][0] == "T" for stat in of_each_thread(process.pid, "stat").values())
 
     def is_caught():

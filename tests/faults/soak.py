@@ -194,7 +194,8 @@ def test_soak_of_calls_through_takeovers(make_rig, seed):
                 take_over_during_call(rig, *aim, way) if aim else replace(rig, way)
                 if dice.random() < 0.1:
                     destroy_once_allowed(rig, dice.choice(rig.donors))
-                rig.await_progress(100)
+                for recorder in rig.running():
+                    recorder.await_progress(100, roles="du")  # A locker records too little.
             assert cgroup.periods_throttled() > 0
             rig.verify()
         finally:
