@@ -13,3 +13,6 @@ A child that discarded its inheritance could fill its place in the same way. And
 **Cost.** In a cgroup that cannot hold the parent's pages twice, its new memory comes only as fast as the child's pages leave, even within a reservation. If the child is stopped, the parent is paged in what is left.
 
 **Tests.** `tests/faults/cache/test_forks_in_cgroups.py`, of whose 12 cases 0.7.0 failed 9 in one run, and `tests/cache_sim/cgroup_test.cpp`, which holds the account against the true memory after every step. If no frame is ever spent, 8 of its 18 cases fail.
+
+Those fault tests ran under cgroups of version 1. Under version 2, in an emulated machine on a very busy host, a parent that freed and built again finished with no kill, once. One that only grew had not finished after 60 s, with no kill, and a second try ran out of time with no report.
+We take that for the emulator's pace, since the same sizes take 1.1 s on the real machine, but have not shown it.
