@@ -12,6 +12,8 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [cheaper-tests](cheaper-tests.md) | A job's scan is tested by the block, and other dirty pages share their tests; a scan to a hole is unsound |
 | [wanted-pages](wanted-pages.md) | A page that is wanted while it leaves is put back by a thread of its own |
 | [held-pages-after-fork](held-pages-after-fork.md) | A page that was dirty at a fork leaves only once the daemon has seen it migrate |
+| [no-page-is-parted](no-page-is-parted.md) | Every call that could part a page from its holder goes through one test |
+| [spent-frames](spent-frames.md) | A frame whose page lives on in a relative is spent |
 | [lent-priority](lent-priority.md) | The daemon lends priority to an evictor that is starved in the kernel's locks |
 | [uncounted-moves](uncounted-moves.md) | The kernel's count of moved pages is not trusted |
 | [failed-accesses](failed-accesses.md) | A handler of `SIGBUS` may retry a failed access, or leave, but not skip it |
@@ -22,6 +24,8 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [memory-tie](memory-tie.md) | Every address space holds its own userfaultfd |
 | [restart](restart.md) | The host daemon survives its own death by storing almost nothing |
 | [successor](successor.md) | A successor stands ready, serves first, and rebuilds later |
+| [one-rule-for-the-supervisor](one-rule-for-the-supervisor.md) | Every wait of the supervisor has a limit, and it ends if no daemon can serve |
+| [legacies](legacies.md) | A daemon leaves its keys, settings and addresses to its successors |
 | [quick-takeovers](quick-takeovers.md) | A dead daemon's counters mute themselves, and unchanged copies need no audit |
 | [ranges](ranges.md) | Extents are granted, cloned and freed many at a time, and get their versions when written |
 | [stuck-processes](stuck-processes.md) | A process that is stuck in the kernel holds up only itself, even across a restart |
@@ -99,6 +103,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 
 | Entry | Decision |
 |---|---|
+| [runtimes-get-advice](runtimes-get-advice.md) | Java and Node are told which options to set, and are given none |
 | [interposition](interposition.md) | Memory becomes far by detours in libc, not by a new allocator |
 | [older-glibc](older-glibc.md) | The preload library loads under glibc 2.28 |
 | [glibc-sites](glibc-sites.md) | How every place that makes a diverted call is found |
@@ -213,6 +218,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 
 | Entry | Subject |
 |---|---|
+| [what-the-soaks-missed](what-the-soaks-missed.md) | The soak discards and locks through takeovers, and returns old stores beside cuts |
 | [quick-builds](quick-builds.md) | A folder is compiled as one unit, caches outlive a checkout, and stages overlap |
 | [promise-tests](promise-tests.md) | Which test checks which promise |
 | [simulator](simulator.md), [simulator-coverage](simulator-coverage.md) | The simulator, what it found, and what it covers |

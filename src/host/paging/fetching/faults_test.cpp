@@ -397,7 +397,9 @@ TEST_F(FreshRuns, AreCancelledOrWaitedForBeforeAFork) {
   const Repair repair(replicas.map, replicas.grants, fleet, *this);
   auto child = std::make_unique<Replicas>(Mapping::zeroed(sizeof(PartitionRecord)), Fd(), fleet);
   RepairWait repair_wait(replicas, fleet, repair, Claim::batch, now);
-  Snapshot snapshot(context, loader, outbox, eviction, repair_wait, {std::move(child), 1}, now);
+  Charge charge(context);
+  Snapshot snapshot(context, loader, outbox, eviction, repair_wait, {std::move(child), 1}, Advance(charge),
+                    now);
   EXPECT_EQ(snapshot.step(bulk_lane.outgoing, context.budget, now), std::nullopt);
   EXPECT_EQ(context.table.count(PageState::loading), 0);
 
