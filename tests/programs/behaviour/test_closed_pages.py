@@ -56,14 +56,19 @@ os.setuid(65534)
 if os.fork():
     os._exit(os.wait()[1] != 0)
 size = 1 << 20
-block, start = map_far(size, 7)
+surroundings, start = map_far(17 * size)
+start += 8 * size  # So that reading ahead in other memory brings none of it back.
+ctypes.memset(start, 7, size)
 helper = fork_stopped()
 assert libc.mprotect(ctypes.c_void_p(start), size, 0) == 0
 end(helper)
-press()
-print(count_mapped(start, size))
+for _round in range(16):
+    press(1)
+    if (staying := count_mapped(start, size)) == 0:
+        break
+print(staying)
 assert libc.mprotect(ctypes.c_void_p(start), size, mmap.PROT_READ) == 0
-assert block[:] == bytes([7]) * size
+assert ctypes.string_at(start, size) == bytes([7]) * size
 """
 
 
