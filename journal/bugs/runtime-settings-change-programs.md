@@ -12,4 +12,4 @@
 
 **Fix.** [No option is given](../runtimes-get-advice.md), and `farfence run` prints what to set. That entry has the cost.
 
-**Tests.** `tests/system/test_runtime_settings.py` compares a service in a cgroup with a native run, over fourteen ways of taking options, of which 0.7.0 fails ten. It also loads a snapshot.
+**Tests.** `tests/system/test_runtime_settings.py` compares a service in a cgroup with a native run, over fourteen ways of taking options, of which 0.7.0 fails eleven. It also loads a snapshot.
