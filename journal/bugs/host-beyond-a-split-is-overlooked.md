@@ -7,10 +7,11 @@
 **Cause.** Two answering domains passed for proof that every host is known. But the silent donors spanned two domains too, and so could serve a host alone.
 
 **Fix.** While silent donors may span two domains, neither command says yes about one of them. Hosts now name the domain of a donor that is down, and one that none names counts as a domain of its own.
-A donor that answers lists every host that has copies on it, so questions about those are as before.
+A donor that answers lists every host that has copies on it, so `ok-to-stop` answers for those as before.
+Our first fix did the same for `at-risk`. A model then named whole domains, whose silent donors the command could not tell, and lost the pages again. `at-risk` counts every silent donor as lost, so it now always asks.
 
 **Considered.** `forget` could ask the same. But it tells the hidden host nothing, and would need `--force` after every second death, which teaches operators to pass that. Status still sums only the hosts that it knows, beside `DONOR_DOWN`.
 
-**Cost.** With dead donors in two domains, `ok-to-stop` says no about either until one is forgotten.
+**Cost.** With dead donors in two domains, `at-risk` says no, and so does `ok-to-stop` about either, until one is forgotten.
 
 **Tests.** The first two of `tests/faults/reports/test_splits.py`.

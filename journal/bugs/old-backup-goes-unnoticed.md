@@ -14,6 +14,8 @@ The next daemon writes the spare back, once the restore has been quiet for 0.1 s
 
 Our first version saved the spare at the start. An existing test showed that a daemon which refused a backup had by then made a spare of it, from which the next one went on. It is now saved only once the page tables have been found to fit.
 
+Another model wrote an earlier daemon's backup with the same donors into the file. The daemon went on, and later saved that daemon's number into the spare, so no other could start. It now puts its own back. The same model found that the spare was not used for a run of only small processes.
+
 **Cost.** 4 KiB in `state-dir`, and 256 bytes a donor. The count of lost pages in status can fall back.
 
 **Tests.** `test_a_younger_program_keeps_its_pages` in `tests/faults/hosts/test_overwritten_state.py`. `test_a_backup_over_the_hosts_record_in_use_has_no_write_dropped` now removes the spare first, and still demands the refusal.

@@ -115,6 +115,7 @@ enum class Call : uint32_t {
   // first are absent and hold only zeros. If none, the first has been mapped, and others may follow. It is
   // refused as `invalid` if that one is lost, and as `busy` if no frame comes free.
   fetch,
+  flush_briefly,  // As flush, but after a second it answers that pages have stayed.
 };
 
 inline constexpr uint32_t kMostLocalPages = 1 << 14;

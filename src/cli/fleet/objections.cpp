@@ -212,7 +212,8 @@ std::vector<std::string> objections_for_third_copies(const Survey& survey, const
 }
 
 std::vector<std::string> objections_to_stopping(const Survey& survey, const Node& donor) {
-  std::vector<std::string> objections = unknown_nodes(survey, {donor.address});
+  std::vector<std::string> objections = donor.status ? unknown_nodes(survey, {donor.address})
+                                                     : unknown_beside_silent_donors(survey, {donor.address});
   object_to_sole_copies(survey, donor, objections);
   object_to_ailing_partners(survey, donor, objections);
   object_to_lack_of_room(survey, donor, kLeastCopies, objections);

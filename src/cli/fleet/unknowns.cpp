@@ -63,11 +63,13 @@ std::vector<std::string> unknown_nodes(const Survey& survey, const std::set<Addr
   }
   if (!donors.empty())
     unknown.push_back("these donors do not answer, though hosts hear them: " + some_of(donors));
-  const auto is_silent_subject = [&](const Node& donor) {
-    return !donor.status && subjects.contains(donor.address);
-  };
-  if (unknown.empty() && std::ranges::any_of(survey.donors, is_silent_subject) &&
-      silent_donors_may_span_domains(survey)) {
+  return unknown;
+}
+
+std::vector<std::string> unknown_beside_silent_donors(const Survey& survey,
+                                                      const std::set<Address>& subjects) {
+  std::vector<std::string> unknown = unknown_nodes(survey, subjects);
+  if (unknown.empty() && silent_donors_may_span_domains(survey)) {
     unknown.push_back(
         "these donors do not answer, and may be serving a host beyond a split of the network: " +
         some_of(silent_among(survey.donors)));

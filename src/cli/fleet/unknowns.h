@@ -17,5 +17,8 @@ bool know_every_host(std::vector<Node> donors);
 // it is about, and may be down.
 std::vector<std::string> unknown_hosts(const Survey& survey, const std::set<Address>& subjects);
 std::vector<std::string> unknown_nodes(const Survey& survey, const std::set<Address>& subjects);
+// The same, for a question that gives up a donor which does not answer.
+std::vector<std::string> unknown_beside_silent_donors(const Survey& survey,
+                                                      const std::set<Address>& subjects);
 
 }  // namespace farfence::cli

@@ -276,10 +276,13 @@ bool Arena::may_leave_dirty(const Region& region) const {
          !host_.evictor.channel().unprotected.all(false, region.pages);
 }
 
+// The fork holds libc's locks, so this must not wait long for donors.
 void Arena::write_back_closed() {
-  if (!reads_closed_pages()) return;
+  if (!reads_closed_pages() || !daemon_serves_closed_pages()) return;
+  bool has_given_up = false;
   regions_.for_each(kWholeArena, [&](const Region& region) {
-    if (is_closed(region.usage) && may_leave_dirty(region)) write_back(region.pages);
+    if (!has_given_up && is_closed(region.usage) && may_leave_dirty(region))
+      has_given_up = !write_back(region.pages, channel::Call::flush_briefly);
   });
 }
 
@@ -389,14 +392,14 @@ PageRange Arena::next_used(PageRange pages) const {
   return {first, used.find(false, first, pages.end()) - first};
 }
 
-bool Arena::write_back(PageRange pages) {
+bool Arena::write_back(PageRange pages, channel::Call flush) {
   const channel::Channel& channel = host_.evictor.channel();
   for (bool all_left = true;; LongCall::let_others_in()) {
     const PageRange step = first_step_of_flush(channel.unprotected, pages);
-    host_.call(channel::Call::flush, step);
+    host_.call(flush, step);
     all_left &= channel.mailbox.value == 0;
     pages = {step.end(), pages.count - step.count};
-    if (pages.count == 0) return all_left;
+    if (pages.count == 0 || (!all_left && flush == channel::Call::flush_briefly)) return all_left;
   }
 }
 

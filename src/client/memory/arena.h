@@ -141,13 +141,16 @@ class Arena {
     return host_.evictor.channel().resident.all(true, pages);
   }
   // For pages whose writes are held. False if some dirty page could not leave.
-  bool write_back(PageRange pages);
+  bool write_back(PageRange pages, channel::Call flush = channel::Call::flush);
   // Before a fork. A child could not be given its own copy of a page that it may not read: see `unshare`.
   void write_back_closed();
   // Whether pages that the program may not read can be read here, and can leave once they are dirty.
   [[nodiscard]] bool reads_closed_pages() const { return host_.evictor.reads_closed_pages(); }
-  // If so, copies such pages of one extent to local memory. Their writes are held. Returns zero, -EFAULT for
-  // a lost page, or -EBUSY if they cannot be fetched just now.
+  [[nodiscard]] bool daemon_serves_closed_pages() const {
+    return host_.evictor.channel().ends.both_have(channel::kClosedPages);
+  }
+  // If both, copies such pages of one extent to local memory. Their writes are held. Returns zero, -EFAULT
+  // for a lost page, or -EBUSY if they cannot be fetched just now.
   [[nodiscard]] long read_closed(PageRange pages, uintptr_t to);
   // Before pages are moved, far or local. False if a child of fork still shares one that the kernel may hold.
   [[nodiscard]] bool unshare(uintptr_t address, size_t bytes);

@@ -40,7 +40,8 @@ int while_moving(int protection) { return (protection & PROT_WRITE) != 0 ? kRead
 
 // Such pages would have to be opened, for other threads too.
 bool has_unreadable_contents(const Arena& arena, PageRange pages) {
-  return !arena.reads_closed_pages() && arena.regions().any_of(pages, [&](const Region& region) {
+  const bool can_read = arena.reads_closed_pages() && arena.daemon_serves_closed_pages();
+  return !can_read && arena.regions().any_of(pages, [&](const Region& region) {
     return region.usage.backed && !arena.is_readable(region.pages.first) &&
            arena.next_used(region.pages).count != 0;
   });

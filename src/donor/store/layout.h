@@ -40,10 +40,13 @@ struct Claim {
   uint64_t fleet = 0;    // Derives from the cluster key.
   uint64_t address = 0;  // A hash of where it listens.
   Name name;
-  uint64_t kernel_boot = 0;  // A hash of the machine's boot id.
-  uint64_t opened_at = 0;    // The machine's uptime, in nanoseconds. An earlier release sets both to zero.
-  std::array<uint64_t, 3> spare{};
+  std::array<uint64_t, 5> spare{};
   uint64_t check = 0;
+
+  // In the first spare words: a hash of the machine's boot id, and its uptime in nanoseconds. An earlier
+  // release sets both to zero.
+  [[nodiscard]] uint64_t kernel_boot() const { return spare[0]; }
+  [[nodiscard]] uint64_t opened_at() const { return spare[1]; }
 };
 
 // The latest that was taken in one of a host's histories. See net/history.h.

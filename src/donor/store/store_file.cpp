@@ -142,14 +142,13 @@ layout::Claim claim_of(const Key& cluster_key, Address address, std::string_view
   return {.fleet = std::bit_cast<std::array<uint64_t, 4>>(derive_key(cluster_key, "store's fleet", {}))[0],
           .address = hash_of(address),
           .name = Name::from(name),
-          .kernel_boot = hash_of_boot(),
-          .opened_at = static_cast<uint64_t>(machine_uptime().count())};
+          .spare = {hash_of_boot(), static_cast<uint64_t>(machine_uptime().count())}};
 }
 
 std::optional<uint64_t> last_opened_at(const Fd& file) {
   const auto claim = claim_on(file);
-  if (!claim || claim->opened_at == 0) return std::nullopt;
-  return claim->kernel_boot == hash_of_boot() ? claim->opened_at : 0;
+  if (!claim || claim->opened_at() == 0) return std::nullopt;
+  return claim->kernel_boot() == hash_of_boot() ? claim->opened_at() : 0;
 }
 
 Result<> check_claim(const Fd& file, const layout::Claim& own) {

@@ -57,8 +57,9 @@ bool is_of_a_living_run(const RunFile& file, const Places& places) {
          (Task::find(run->founder).value_or(std::nullopt) || RunTies(places.socket).is_held(run->token));
 }
 
-// Whether living programs have files in `folder` that the state-dir lacks.
-bool has_what_is_lacking(const fs::path& folder, const Places& places) {
+// Whether living programs have files among the second names that the state-dir lacks.
+bool has_what_is_lacking(const SecondNames& names, const Places& places) {
+  const fs::path& folder = names.folder();
   const auto is_lacking = [&](const fs::path& name) {
     return !are_one_file(folder / name, places.state_dir / name);
   };
@@ -67,10 +68,8 @@ bool has_what_is_lacking(const fs::path& folder, const Places& places) {
     return (lacks_host || is_lacking(record.filename())) && StateDir::is_of_a_living_process(record);
   };
   if (std::ranges::any_of(StateDir::record_paths(folder), is_needed)) return true;
-  if (!lacks_host && std::ranges::none_of(RunFile::terms_in(folder), is_lacking)) return false;
-  return StateDir::has_living_process(folder) ||
-         std::ranges::any_of(RunFile::existing(folder).value_or(std::vector<RunFile>()),
-                             [&](const RunFile& file) { return is_of_a_living_run(file, places); });
+  return (lacks_host || std::ranges::any_of(RunFile::terms_in(folder), is_lacking)) &&
+         names.are_of_living_programs(places);
 }
 
 }  // namespace
@@ -82,6 +81,16 @@ SecondNames::SecondNames(const fs::path& state_dir) {
   folder_ = mount_of(state_dir_) == mount_of(parent)
                 ? parent / fmt::format(".{}.link", state_dir_.filename().string())
                 : state_dir_ / kInnerName;
+}
+
+channel::Features SecondNames::feature_of(const fs::path& folder) {
+  return folder.filename() == kInnerName ? channel::kInnerNames : channel::kSecondNames;
+}
+
+bool SecondNames::are_of_living_programs(const Places& places) const {
+  return StateDir::has_living_process(folder_) ||
+         std::ranges::any_of(RunFile::existing(folder_).value_or(std::vector<RunFile>()),
+                             [&](const RunFile& file) { return is_of_a_living_run(file, places); });
 }
 
 bool SecondNames::is_ours() const {
@@ -108,7 +117,7 @@ std::optional<SecondNames> SecondNames::to_go_back_to(const Places& places) {
       if (boot.founder != second->boot.founder || boot.incarnation > second->boot.incarnation || has_moved)
         return false;
     }
-    return has_what_is_lacking(names.folder_, places) && StateDir::can_go_on_from(places, *second);
+    return has_what_is_lacking(names, places) && StateDir::can_go_on_from(places, *second);
   };
   if (SecondNames own(places.state_dir); are_needed(own)) return own;
   // A backup may have been put at another path, and the original deleted.

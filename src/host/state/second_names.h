@@ -21,6 +21,9 @@ class SecondNames {
   // whole, since a daemon kills the programs that it finds no record of.
   static std::optional<SecondNames> to_go_back_to(const Places& places);
 
+  // Which a daemon has if it keeps that folder up. One of 0.7.0 overlooks an inner one.
+  static channel::Features feature_of(const std::filesystem::path& folder);
+
   // For a file that has just been made in the state-dir, or for an entry there that is about to go.
   void add(const std::filesystem::path& name) const { add(name, state_dir_ / name); }
   void add(const std::filesystem::path& name, const std::filesystem::path& file) const;
@@ -34,6 +37,7 @@ class SecondNames {
 
   [[nodiscard]] std::optional<FoundState> state() const;
   [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
+  [[nodiscard]] bool are_of_living_programs(const Places& places) const;  // Even of small ones.
   // The folder exists, and no other user can reach into it.
   [[nodiscard]] bool is_ours() const;
 

@@ -66,7 +66,7 @@ bool SpareRecord::is_needed(const Places& places) {
   const bool is_older = record.boot.id != spare.boot.id || record.boot.incarnation < spare.boot.incarnation ||
                         record.edition < spare.edition ||
                         (record.edition == spare.edition && record.last_version < in_use);
-  return is_older && StateDir::has_living_process(names.folder()) &&
+  return is_older && names.are_of_living_programs(places) &&
          StateDir::can_go_on_from(places, {.boot = spare.boot,
                                            .kernel_boot = spare.kernel_boot,
                                            .socket = spare.socket,
@@ -108,7 +108,7 @@ void SpareRecord::update(uint64_t revision) {
       std::ranges::equal(bytes.subspan(kBytesBeforeDonors), std::span(saved_).subspan(kBytesBeforeDonors)))
     return;
   std::vector image(bytes.begin(), bytes.end());
-  if (sees_a_backup()) return;
+  if (record_.boot.id != boot_.id || record_.edition != edition_) return revision_.reset();  // A backup.
   saved_ = std::move(image);
   record_.edition = ++edition_;
   std::ranges::copy(std::as_bytes(std::span(&edition_, 1)), &saved_[offsetof(HostRecord, edition)]);
@@ -138,9 +138,11 @@ bool SpareRecord::has_saved_donors() const {
 }
 
 bool SpareRecord::sees_a_backup() {
-  if (record_.boot.id != boot_) return true;
+  if (record_.boot.id != boot_.id) return true;
   if (record_.edition == edition_) return false;
   if (!saved_.empty() && !has_saved_donors() && access(spare_of(state_dir_).c_str(), F_OK) == 0) return true;
+  record_.boot = boot_;
+  record_.custody = custody_;
   record_.edition = edition_;
   return false;
 }

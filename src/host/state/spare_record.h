@@ -30,7 +30,8 @@ class SpareRecord {
   void vouch() { is_sound_ = true; }
   // `revision` is the fleet's. Without room or second names, there is no spare.
   void update(uint64_t revision);
-  // One of this boot counts only if it has other donors, and the spare can undo that.
+  // One of this boot counts only if it has other donors, and the spare can undo that. Otherwise what
+  // this daemon recorded at its start is put back.
   [[nodiscard]] bool sees_a_backup();
 
  private:
@@ -38,7 +39,8 @@ class SpareRecord {
 
   std::filesystem::path state_dir_;
   HostRecord& record_;
-  uint64_t boot_ = record_.boot.id;
+  Boot boot_ = record_.boot;
+  Custody custody_ = record_.custody;
   uint64_t edition_ = record_.edition;
   std::atomic<bool> is_sound_ = false;
   std::optional<uint64_t> revision_;

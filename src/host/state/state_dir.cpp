@@ -156,7 +156,7 @@ Result<std::optional<FoundState>> StateDir::look_into(const fs::path& state_dir)
         state_dir.string(), channel::kEarliestRelease);
   }
   found.copied_in_use = custody.inode != 0 && custody != custody_of(state_dir);
-  found.has_second_names = (kept_up & channel::kSecondNames) != 0;
+  found.has_second_names = (kept_up & SecondNames::feature_of(state_dir)) != 0;
   found.has_records = std::ranges::any_of(fs::directory_iterator(state_dir), is_of_a_program);
   return found;
 }
@@ -289,7 +289,7 @@ Result<StateDir> StateDir::open(const Places& places, StandingMark mark) {
   if (const auto before = last_state_dir(places);
       before && SecondNames(*before).folder() != SecondNames(places.state_dir).folder())
     SecondNames(*before).discard(state.succession_.boot);
-  state.host().kept_up |= channel::kSecondNames | channel::kProofs;
+  state.host().kept_up |= channel::kSecondNames | channel::kInnerNames | channel::kProofs;
   state.host().changed_at = last_change_in(places.state_dir);
   if (was_examined) state.note_examination();
   const Custody custody = state.custody_ = custody_of(places.state_dir);

@@ -8,11 +8,12 @@ import sys
 
 import pytest
 
+import store
 from hosts.test_copied_disks import MARKER
 from hosts.test_copied_disks import RIGHT as MARKED
 from local_cluster import execute, wait_until
 from record import PATIENCE
-from runs import ask, next_line, restart_host, start_host, tell
+from runs import ask, next_line, restart_host, shell, start_host, tell
 from stores.test_full_tmpfs import tmpfs
 from stores.test_misplaced_pages import RIGHT, writer
 
@@ -49,6 +50,37 @@ def test_a_younger_program_keeps_its_pages(make_rig, backup_is, daemon):
     restart_host(rig)
     rig.restart("donor0", empty=True)
     assert ask(program, "check") == RIGHT
+
+
+def test_an_earlier_daemons_backup_does_not_get_into_the_spare(make_rig):
+    rig = make_rig(donors=2, donor_mib=128)
+    program = writer(rig, 0, "1 1")
+    record = state_of(rig) / "host"
+    backup = record.read_bytes()
+    restart_host(rig)
+    spare = store.second_name(state_of(rig)) / "spare"
+    rig.await_health()
+    with open(record, "r+b") as file:
+        file.write(backup)
+    rig.await_heartbeat("host0", "donor0")
+    saved = spare.read_bytes()
+    rig.add_donor(128)
+    wait_until(lambda: len(spare.read_bytes()) > len(saved), what="another spare")
+    rig.kill("host0")
+    assert start_host(rig) is None
+    assert ask(program, "check") == RIGHT
+
+
+def test_the_spare_comes_back_for_a_run_of_small_processes(make_rig):
+    rig = make_rig(donors=2, donor_mib=128)
+    script = shell(rig, "script", attach="late")
+    backup = (state_of(rig) / "host").read_bytes()
+    restart_host(rig)
+    rig.await_heartbeat("host0", "donor0")
+    rig.kill("host0")
+    (state_of(rig) / "host").write_bytes(backup)
+    assert start_host(rig) is None
+    assert ask(script, f"{sys.executable} -c 'print(len(bytearray(b\"x\") * 2**24))'") == str(2**24)
 
 
 @pytest.mark.parametrize("mishap", ["rm -r $1/*", "cp --archive $0/* $1"], ids=["emptied", "copied over"])

@@ -96,9 +96,9 @@ Instant Calls::step(Outgoing& outgoing, Instant now) {
 }
 
 bool Calls::holds_orders() const {
-  return (context_.discarding.count != 0 && !resting_until_) ||
-         (call_ && call_->kind == Kind::flush && outbox_.has_room()) || host::holds_orders(context_.fork) ||
-         context_.channel.holds.forking;
+  const bool flushes = call_ && (call_->kind == Kind::flush || call_->kind == Kind::flush_briefly);
+  return (context_.discarding.count != 0 && !resting_until_) || (flushes && outbox_.has_room()) ||
+         host::holds_orders(context_.fork) || context_.channel.holds.forking;
 }
 
 bool Calls::is_taking_room() const {
@@ -120,6 +120,11 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
     case Kind::unpoison:
     case Kind::release:
       return discard(call);
+    case Kind::flush_briefly:
+      call.begun_at = std::min(call.begun_at, now);
+      if (now - call.begun_at < 1s) return flush(call);
+      call.value = 1;
+      return Refusal::none;
     case Kind::flush:
       return flush(call);
     case Kind::unshare:

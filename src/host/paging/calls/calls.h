@@ -48,6 +48,7 @@ class Calls {
     bool begun = false;
     bool deserves_retry = false;
     std::optional<Instant> refused_at;
+    Instant begun_at = kNever;  // Of a brief flush.
     Instant awaits_repair_since = kNever;
     std::string cause;  // Of a refusal whose kind does not say enough.
   };
