@@ -28,7 +28,7 @@ for line in sys.stdin:
 
 @pytest.fixture
 def rig(own_network, make_cluster):
-    return make_cluster(MixedFleet, first=BUILD, takes_any_donor=True)
+    return make_cluster(MixedFleet, first=BUILD)
 
 
 def go_back(rig, earlier):
