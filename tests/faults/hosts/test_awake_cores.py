@@ -56,4 +56,4 @@ def test_they_yield_to_busy_programs_of_another_unit(make_unit, four_cores, make
     before = seconds()
     time.sleep(3)
     idle, busy = (later - earlier for earlier, later in zip(before, seconds()))
-    assert idle < busy / 10, f"idle threads got {idle:.2f} s, and busy ones {busy:.2f} s"
+    assert idle < busy / 30, f"idle threads got {idle:.2f} s, and busy ones {busy:.2f} s"

@@ -47,6 +47,7 @@ def test_a_lossy_donor_holds_up_neither_a_large_fork_nor_reads(make_rig):
     assert_no_stall([service], 0, "a read")
 
 
+@pytest.mark.timed
 @pytest.mark.known_bug("scans-crawl-after-congestion", shows="the scans still crawl", depends_on_timing=True)
 def test_scans_regain_their_pace_after_congestion(make_rig):
     run("ip link set lo mtu 9000")

@@ -50,14 +50,15 @@ def test_the_line_keeps_its_order_while_a_donor_is_silent(make_rig):
     rig = make_rig(donors=5, donor_mib=128)
     await_memory(rig)
     shell(rig, "running", reserve_room="100M")
+    next_try = time.monotonic() + 5  # The first in line tries every 5 s.
     queue(rig, "large", 176)
     small = queue(rig, "small", 16)
-    for donor in rig.donors[:2]:  # The first in line tries every 5 s, and a donor is waited for during 3.
-        rig.pause(donor)
-        time.sleep(4)
-        rig.resume(donor)
-        assert not holds_within(3.3, lambda: select.select([small.stdout], [], [], 0)[0]) \
-            or next_line(small) != "ready", "the small job went first"
+    time.sleep(max(0, next_try - 0.5 - time.monotonic()))
+    rig.pause("donor0")
+    time.sleep(4)
+    rig.resume("donor0")
+    if select.select([small.stdout], [], [], 3)[0]:
+        assert next_line(small) != "ready", "the small job went first"
     await_line(rig, "large", "small")
 
 

@@ -69,7 +69,9 @@ def admit_node_by_node(make_cluster, old):
     rig.verify()
 
 
-def test_what_a_host_said_before_lets_no_stranger_pass_for_its_next_boot(own_network, make_cluster):
+@pytest.mark.parametrize("is_restarted", [True, pytest.param(False, marks=pytest.mark.known_bug(
+    "skipped-restart-after-trust", shows="the stranger passed for it"))])
+def test_what_a_host_said_before_lets_no_stranger_pass_for_its_next_boot(own_network, make_cluster, is_restarted):
     """Each heartbeat has the home that is in its host's state. A donor notes it when the host joins."""
     def home_in_state(host):
         state = open(rig.memory / f"{host}.state/host", "r+b")
@@ -100,7 +102,10 @@ def test_what_a_host_said_before_lets_no_stranger_pass_for_its_next_boot(own_net
     for donor in rig.donors:
         rig.admit(donor)
     rig.send_to_all()
-    rig.change("host0", BUILD)
-    assert not passes_with(overheard)
+    if is_restarted:
+        rig.change("host0", BUILD)
+    else:
+        rig.wait_for(lambda status: status["checks_donors"] and not rig.behind())
+    assert not passes_with(overheard), "the stranger passed for it"
     with home_in_state("host0") as state:
         assert passes_with(state.read(8))
