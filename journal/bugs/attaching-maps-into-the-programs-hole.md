@@ -15,6 +15,6 @@ The library alone leaves the choice to the kernel, since it maps only when it is
 
 **Cost.** One more system call at a program's start, and a few pages of page tables in a paged process.
 
-**Limits.** If a program has reserved those addresses, the kernel chooses as before. It also chooses [the place of the AIO ring](aio-ring-fills-a-hole.md) that stands in under a seccomp filter.
+**Limits.** If a program has reserved those addresses, the kernel chooses as before. [The AIO ring](aio-ring-fills-a-hole.md) that stands in under a seccomp filter got a place later.
 
 **Tests.** `Small.AFixedMappingThatMakesItAttachReplacesNothingOfTheLibrarys`, `Small.ItsHolesStayEmptyAsItAttachesAndForks` and `Small.FarMemoryMovesIntoAHole`.

@@ -40,7 +40,7 @@ enum class Wait : uint8_t { by_class, spin, sleep, move };
 enum class Commit : uint64_t { unstated, map, touch };  // When memory gets its room on donors.
 // A run that started without it has not loaded the code, and so cannot turn it on.
 enum class LookAhead : uint8_t { absent, on, off };
-// Whether a JVM or Node is given settings. Its launcher says if a memory cgroup would mislead them.
+// Whether the user of a JVM or Node is told what to set. Only 0.7.0 used the second.
 enum class Runtimes : uint8_t { suited, suited_in_cgroup, left_alone };
 
 // A secret that the processes of one run share. The first Hello that bears it opens the run.
@@ -120,12 +120,19 @@ struct Ready {
   Spare<480> spare{};    // A daemon records this too, for its successors.
 };
 
+// What the host's configuration makes of a run. A daemon before 0.7.1 leaves it zero.
+struct Standing {
+  uint32_t is_service = 0;
+  uint32_t reserved_frames = 0;  // If it has a configured reservation now.
+};
+
 struct Answer {
   Refusal refusal = Refusal::none;
   FixedText<252> reason;
   Features features = 0;  // The daemon's.
   StripeSet stripes = 0;  // adopt
-  Spare<244> spare{};
+  Standing standing;      // open_run, attach
+  Spare<236> spare{};
 };
 
 static_assert(sizeof(RunSpec) == 248 && sizeof(Hello) == 1024 && sizeof(Ready) == 512 &&

@@ -46,8 +46,7 @@ Options run_options() {
        "If donors lack its --reserve-room, stand in line for up to this long"},
       choice_of("heap", "far|local", "With local, only what the program gets from libfarfence is far", "far"),
       choice_of("attach", "late|at-once", "With late, a process is not paged while it is small", "late"),
-      choice_of("runtime-settings", "on|off",
-                "Give a JVM or Node settings for far memory, where you set none", "on"),
+      choice_of("runtime-settings", "on|off", "Say which options of a JVM or Node suit far memory", "on"),
       // With move, the query p99 falls by up to two thirds where other work takes cores for milliseconds. It
       // is no default because it can undo a change of a thread's affinity. Choose it on such a host, for a
       // service whose threads nobody pins: journal/threads-without-a-core.md.

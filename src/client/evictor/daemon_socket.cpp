@@ -128,6 +128,7 @@ MaybeFailure DaemonSocket::await_answer(std::span<int> received, bool are_option
   }
   if (result != sizeof answer) return kernel_failure("understand the host daemon", -EPROTO);
   stripes_ = answer.stripes;
+  standing_ = answer.standing;
   if (received.size() > channel::kStripes)
     received = received.first(received.size() - std::popcount(~stripes_));
   if (!received.empty() &&

@@ -38,6 +38,7 @@ class DaemonSocket {
   MaybeFailure await_answer(std::span<int> received = {}, bool are_optional = false);
   [[nodiscard]] channel::StripeSet stripes_received() const { return stripes_; }
   [[nodiscard]] channel::Refusal refusal() const { return refusal_; }  // Of the last answer.
+  [[nodiscard]] channel::Standing standing() const { return standing_; }
 
  private:
   MaybeFailure greet_once(const Invitation& invitation, std::span<int> received);
@@ -47,6 +48,7 @@ class DaemonSocket {
   long sent_ = 0;  // As sendmsg returned it.
   channel::StripeSet stripes_ = 0;
   channel::Refusal refusal_{};
+  channel::Standing standing_;
 };
 
 }  // namespace farfence::client

@@ -65,7 +65,11 @@ int flag_for_tracers() {
   return hidden ? CLONE_UNTRACED : 0;
 }
 
+constinit bool is_service = false;  // Not in the attachment, whose layout earlier releases share.
+
 }  // namespace
+
+bool has_attached_as_service() { return is_service; }
 
 MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_address) {
   invitation_ = invitation;
@@ -130,6 +134,7 @@ MaybeFailure Evictor::join_daemon() {
   const std::span userfaultfds = std::span(received).subspan(3, std::popcount(stripes));
   std::optional<int> second_userfaultfd;
   if (invitation_.hello.purpose == channel::Purpose::attach) {
+    is_service = socket.standing().is_service != 0;
     ready_.is_alone = has_run_filter() ? 0 : 1;
     userfaultfds[0] = make_userfaultfd(device);
     if (ready_.is_alone != 0) second_userfaultfd = make_userfaultfd(device);

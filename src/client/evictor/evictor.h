@@ -161,4 +161,7 @@ class Evictor {
   alignas(16) std::array<std::byte, 64 << 10> stack_;
 };
 
+// As the daemon said when this process, or its ancestor, attached through this copy of the library.
+bool has_attached_as_service();
+
 }  // namespace farfence::client

@@ -8,13 +8,37 @@
 #include "base/linux.h"
 #include "client/evictor/later_calls.h"
 #include "client/os/kernel_files.h"
+#include "client/os/pages.h"
 
 namespace farfence::client {
 namespace {
 
+// The least that the kernel makes: eight events for each possible processor, two more, and a header.
+size_t bytes_of_aio_ring() {
+  const long file = open_in(AT_FDCWD, "/sys/devices/system/cpu/possible");
+  Text possible(file);
+  const uint64_t processors = 1 + (possible.skip("0-") ? possible.number().value_or(0) : 0);
+  sys(SYS_close, file);
+  return bytes_of(pages_for(((8 * processors) + 3) * sizeof(io_event)));
+}
+
+constinit long place_for_aio_ring = -1;
+constinit size_t aio_ring_bytes = 0;  // Zero with the library alone.
+
+void keep_place_for_aio_ring() {
+  if (place_for_aio_ring < 0 && aio_ring_bytes != 0)
+    place_for_aio_ring = sys_mmap(0, aio_ring_bytes, PROT_NONE, kAnonymous);
+}
+
 // The end of the address space then takes two RCU grace periods.
 bool make_room_for_polls(aio_context_t& context) {
-  return context != 0 || sys(SYS_io_setup, 1, &context) == 0;  // The kernel rounds that up to a page of them.
+  if (context != 0) return true;
+  const long place = std::exchange(place_for_aio_ring, -1);
+  if (place >= 0) sys(SYS_munmap, place, aio_ring_bytes);
+  if (sys(SYS_io_setup, 1, &context) != 0) return false;  // The kernel rounds that up to a page of them.
+  // So a child of fork finds the same gap for its own, whether or not this kernel would pass the ring on.
+  if (static_cast<long>(context) == place) sys(SYS_madvise, place, aio_ring_bytes, MADV_DONTFORK);
+  return true;
 }
 
 // The address space owns a request that waits for no event.
@@ -33,7 +57,11 @@ constinit long place_for_ring = -1;
 
 }  // namespace
 
-void keep_place_for_ring() { place_for_ring = sys_mmap(0, kPageBytes, PROT_NONE, kAnonymous); }
+void keep_place_for_ring() {
+  place_for_ring = sys_mmap(0, kPageBytes, PROT_NONE, kAnonymous);
+  aio_ring_bytes = bytes_of_aio_ring();
+  keep_place_for_aio_ring();
+}
 
 void MemoryTie::start_with(std::span<const int> userfaultfds) {
   count_ = userfaultfds.size();
@@ -51,6 +79,7 @@ MaybeFailure MemoryTie::open(uint32_t own_filters, bool more_to_come) {
   if (own_status_number("\nSeccomp_filters:") == own_filters) tie_by_ring(more_to_come);
   if (founder == 0) founder = sys(SYS_getpid);
   if (is_by_ring()) return std::nullopt;
+  keep_place_for_aio_ring();
   const bool is_child = founder != sys(SYS_getpid);
   if (needed_ ? holds() : !try_calls_of_aio() && (is_child || make_room_for_polls(context_)))
     return std::nullopt;

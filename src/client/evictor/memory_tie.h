@@ -12,8 +12,8 @@
 
 namespace farfence::client {
 
-// Only the kernel may choose a ring's address, and it takes the first free page. So a process that will
-// attach later keeps that page from its start, and the ring fills no hole of the program's.
+// Only the kernel may choose a ring's address, and it takes the first gap that fits. So a process that will
+// attach later keeps that gap from its start, for either kind, and the ring fills no hole of the program's.
 void keep_place_for_ring();
 
 // Used only by the evictor.

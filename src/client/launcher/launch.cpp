@@ -136,6 +136,7 @@ using Clock = std::chrono::steady_clock;
 struct Greeted {
   MaybeFailure failure;
   channel::Refusal refusal{};
+  channel::Standing standing{};
 };
 
 // A daemon leaves its socket behind, so where there is none, no daemon is restarting. It lacks one only for a
@@ -147,7 +148,8 @@ Greeted greet_patiently(Invitation invitation, Clock::time_point in_line_since) 
     invitation.hello.waited_ms = (Clock::now() - in_line_since) / 1ms;
     DaemonSocket socket;
     const MaybeFailure failure = socket.greet(invitation, {});
-    if (!failure || failure->error != FARFENCE_ERROR_UNREACHABLE) return {failure, socket.refusal()};
+    if (!failure || failure->error != FARFENCE_ERROR_UNREACHABLE)
+      return {failure, socket.refusal(), socket.standing()};
     const bool has_socket = access(invitation.socket.sun_path, F_OK) == 0;
     const auto waited = Clock::now() - began;
     if ((!std::exchange(had_socket, has_socket) && !has_socket) || waited > 30s) return {failure};
@@ -157,34 +159,38 @@ Greeted greet_patiently(Invitation invitation, Clock::time_point in_line_since) 
 }
 
 // The daemon ends the wait.
-MaybeFailure stand_in_line(const Invitation& invitation) {
+Greeted stand_in_line(const Invitation& invitation) {
   using namespace std::chrono_literals;
   const auto began = Clock::now();
   for (bool has_said_so = false;; std::this_thread::sleep_for(100ms)) {
-    const auto [failure, refusal] = greet_patiently(invitation, began);
-    if (refusal != channel::Refusal::in_line) return failure;
+    const Greeted greeted = greet_patiently(invitation, began);
+    if (greeted.refusal != channel::Refusal::in_line) return greeted;
     if (Clock::now() - began > 2s && !std::exchange(has_said_so, true))
       std::fputs("farfence: waiting for room on donors; `farfence status` shows the line\n", stderr);
   }
 }
 
-MaybeFailure open_run(Invitation invitation) {
+Greeted open_run(Invitation invitation) {
   const channel::RunSpec& spec = invitation.hello.spec;
   MaybeFailure failure = check_no_ring_is_open();
   if (!failure && spec.heap == channel::Heap::far) failure = try_later_calls();
   if (!failure && starts_small(spec)) failure = try_calls_of_attaching();
   invitation.hello.purpose = channel::Purpose::open_run;
   invitation.hello.standard_error = mark_of_file(STDERR_FILENO);
-  return failure || !has_terms(invitation) ? failure : stand_in_line(invitation);
+  return failure || !has_terms(invitation) ? Greeted{failure} : stand_in_line(invitation);
 }
 
 // Here, and not in the runtime's own process, whose standard error a script may be reading.
-void advise(const std::vector<std::string>& command, const channel::RunSpec& spec, const MemoryBound& bound) {
+void advise(const std::vector<std::string>& command, const channel::RunSpec& spec, channel::Standing standing,
+            const MemoryBound& bound) {
   if (spec.heap != channel::Heap::far || spec.runtimes == channel::Runtimes::left_alone) return;
-  const uint64_t share = spec.reserve_bytes != 0 ? spec.reserve_bytes : spec.limit_bytes;
-  const std::string advice =
-      runtime_advice(command, {.share_bytes = spec.is_latency_class() ? share : 0,
-                               .in_memory_cgroup = bound.kind != MemoryBound::Kind::machine});
+  const bool is_service = spec.is_latency_class() || standing.is_service != 0;
+  const uint64_t reserved =
+      standing.reserved_frames != 0 ? standing.reserved_frames * kPageBytes : spec.reserve_bytes;
+  const uint64_t share = reserved != 0 ? reserved : spec.limit_bytes;
+  const std::string advice = runtime_advice(
+      command,
+      {.share_bytes = is_service ? share : 0, .in_memory_cgroup = bound.kind != MemoryBound::Kind::machine});
   if (!advice.empty()) std::fprintf(stderr, "farfence: %s\n", advice.c_str());
 }
 
@@ -233,9 +239,11 @@ LaunchFailure launch_as(Place place, Invitation& invitation, const std::vector<s
           spec.look_ahead != channel::LookAhead::absent ? try_calls_of_looks() : std::nullopt)
     return {failure->reason.c_str()};
   if (starts_small(spec)) spec.small_heaps = count_small_heaps(bound);
-  if (const MaybeFailure failure = place == Place::first ? open_run(invitation) : std::nullopt)
-    return {failure->reason.c_str()};
-  if (place == Place::first) advise(command, spec, bound);
+  if (place == Place::first) {
+    const Greeted opened = open_run(invitation);
+    if (opened.failure) return {opened.failure->reason.c_str()};
+    advise(command, spec, opened.standing, bound);
+  }
   if (prospect.kind != Prospect::Kind::refused) invite(invitation, *library, prospect);
   if (const MaybeFailure failure =
           place == Place::first && spec.attaches_late == 0 ? filter_run() : std::nullopt)

@@ -28,8 +28,8 @@ bool are_nudges_fatal() { return is_any_fatal({SYS_rt_sigreturn, SYS_sigaltstack
 // A child of vfork only borrows its thread's variables.
 bool is_to_spin(const Attachment& attachment) {
   const channel::RunSpec& spec = attachment.invitation.hello.spec;
-  const bool spins =
-      spec.wait == channel::Wait::by_class ? spec.is_latency_class() : spec.wait != channel::Wait::sleep;
+  const bool is_service = spec.is_latency_class() || has_attached_as_service();
+  const bool spins = spec.wait == channel::Wait::by_class ? is_service : spec.wait != channel::Wait::sleep;
   return spins && !are_nudges_fatal() && attachment.is_own_process();
 }
 

@@ -272,6 +272,24 @@ TEST_F(Small, ItsHolesStayEmptyAsItAttachesAndForks) {
   EXPECT_EQ(status_of(child), 0);
 }
 
+// Without io_uring, a child of fork makes a ring of its own before its first changed page leaves.
+TEST_F(Small, ItsHolesStayEmptyAsItsChildPages) {
+  map(kLarge);
+  ASSERT_TRUE(is_attached());
+  const pid_t child = fork();
+  if (child == 0) {
+    const Bytes memory = map(32 * kMiB);
+    std::array<Bytes, 256> holes;
+    for (Bytes& hole : holes) hole = map_shared(kPage);
+    for (const Bytes hole : holes) unmap(hole);
+    fill(memory, 1);
+    EXPECT_TRUE(std::ranges::all_of(holes, is_vacant));
+    EXPECT_EQ(mismatch(memory, 1), "");
+    _exit(HasFailure() ? 1 : 0);
+  }
+  EXPECT_EQ(status_of(child), 0);
+}
+
 TEST_F(Small, FarMemoryMovesIntoAHole) {
   const Bytes far = map_filled(kLarge, 1);
   const Bytes hole = make_hole(kLarge);

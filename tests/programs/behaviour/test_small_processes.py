@@ -250,10 +250,10 @@ def test_it_keeps_its_protection_lock_and_advice_as_it_grows(cluster, tmp_path, 
     assert not result.stderr
 
 
-@pytest.mark.known_bug("aio-ring-fills-a-hole", shows="a hole was filled")
-def test_its_holes_stay_empty_under_a_filter_too(cluster, tmp_path):
+@pytest.mark.parametrize("case", ["AsItAttachesAndForks", "AsItsChildPages"])
+def test_its_holes_stay_empty_under_a_filter_too(cluster, tmp_path, case):
     prefix = [*faking(IO_URING_SETUP, error=errno.EPERM), *cluster.prefix(limit=QUOTA)]
-    result = run_cases("Small.ItsHolesStayEmptyAsItAttachesAndForks", tmp_path, prefix, EARLY)
+    result = run_cases(f"Small.ItsHolesStayEmpty{case}", tmp_path, prefix, EARLY)
     assert "is_vacant" not in result.stdout, "a hole was filled"
     assert_passed(result)
 

@@ -36,6 +36,12 @@ void note_library(channel::Ends& ends, const channel::Hello& hello) {
   ends.library = hello.features;
 }
 
+channel::Standing standing_of(const Run& run) {
+  const CacheRun::Holding holding = run.cache->holding();
+  return {.is_service = run.terms.latency_class ? 1U : 0U,
+          .reserved_frames = static_cast<uint32_t>(holding.standing ? holding.promised : 0)};
+}
+
 }  // namespace
 
 Handshake::Handshake(Connection connection, const Parts& host, int device)
@@ -94,11 +100,12 @@ Handshake::Outcome Handshake::admit(const channel::Hello& hello) {
   });
   FARFENCE_TRY(run);
   host_.cgroups.take_in({connection_.pid(), cache_of(*run)});
+  standing_ = standing_of(**run);
   if (hello.purpose == channel::Purpose::open_run) return {};
   auto link = host_.processes.new_link().map_error(blame_host);
   FARFENCE_TRY(link);
   note_library(link->channel().ends, hello);
-  connection_.answer({}, {device_, link->memory.get(), link->doorbell.get()});
+  connection_.answer({.standing = standing_}, {device_, link->memory.get(), link->doorbell.get()});
   greeted_ = Newcomer{std::move(*run), std::move(*link)};
   return {};
 }
@@ -203,7 +210,7 @@ void Handshake::conclude(const Outcome& outcome) {
   }
   if (outcome) {
     const Fd ballast(memfd_create("farfence-ballast", MFD_CLOEXEC));  // See client/evictor/ballast.h.
-    connection_.answer({}, ballast ? std::vector{ballast.get()} : std::vector<int>());
+    connection_.answer({.standing = standing_}, ballast ? std::vector{ballast.get()} : std::vector<int>());
   } else {
     connection_.refuse(outcome.error().refusal, outcome.error().reason);
   }

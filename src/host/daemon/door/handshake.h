@@ -65,6 +65,7 @@ class Handshake {
   Parts host_;
   int device_;
   std::variant<std::monostate, Newcomer, Child, Inheritor> greeted_;
+  channel::Standing standing_;                     // Of the run that the caller has joined.
   std::optional<AttachWaits::Handshake> watched_;  // Unless the caller is a fork's child.
 };
 

@@ -149,12 +149,11 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
   }
 }
 
-// A nudge may be a read's, so it takes no room. A thread that has long waited may have left by a signal, so
-// it is woken first.
+// A nudge may be a read's, and a hint wrong, so neither takes room. A thread that has long waited may have
+// left by a signal, so it is woken first.
 bool Faults::serve_without_room(const Fault& fault, Instant now) {
-  if (fault.nudged) return false;
-  if (context_.committed(fault.page) ? fault.hinted || room_.await_home(fault, now) : room_.await(fault, now))
-    return false;
+  if (fault.nudged || fault.hinted) return false;
+  if (context_.committed(fault.page) ? room_.await_home(fault, now) : room_.await(fault, now)) return false;
   return !long_waits_.came_back(fault, /*revision=*/0) || room_.fail(fault, now);
 }
 

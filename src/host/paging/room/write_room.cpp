@@ -30,7 +30,7 @@ bool WriteRoom::await(const Fault& fault, Instant now) {
     if (!context_.committed(fault.page)) look_ahead_of(fault.page);
   }
   need.looked_at = now;
-  return fault.hinted || need.asked_at < look_at(fault, now).since + kLeastWait || !need.hopeless;
+  return need.asked_at < look_at(fault, now).since + kLeastWait || !need.hopeless;
 }
 
 bool WriteRoom::await_home(const Fault& fault, Instant now) {
