@@ -14,6 +14,8 @@
 | Have the evictor test them in place | It would have to read them, without knowing that they are mapped. It also misses pages that a fork has shared |
 | Keep everything | Freed memory would be sent to donors, and would give no room back under `--commit touch` |
 
+A range that reaches the caller's own frames is kept too. At first the call then waited for its own hold, which a model showed with a coroutine that gave back the rest of its stack.
+
 **Cost.** Short ranges that were changed count as data, and are written back if they must leave. A longer one pays a test for each extent with changed pages, and some of those are sent before they are discarded. Like `mprotect`, it then waits if donors take no writes.
 These are milliseconds under `--limit 48M`, in three runs each in turn, on 22 cores with a load of 100:
 

@@ -316,11 +316,19 @@ void Arena::discard(PageRange pages) {
   });
 }
 
+// The caller's stack may be far, and this library's frames lie below the program's.
+bool Arena::has_own_frames(PageRange pages) const {
+  constexpr uintptr_t kDeepest = 16 << 10;
+  const auto frame = reinterpret_cast<uintptr_t>(__builtin_frame_address(0));
+  return address_of(pages.first) < frame + kDeepest && frame - kDeepest < address_of(pages.end());
+}
+
 // Only a dirty page can be held for a write, and a flush tests those. That takes a millisecond, so a short
 // range keeps them instead. An extent that has some is discarded before much of it has been sent.
 void Arena::discard_unheld(PageRange pages) {
   const channel::PageBits& dirty = host_.evictor.channel().unprotected;
   if (pages.count < kExtentPages && !dirty.all(false, pages)) return;
+  if (has_own_frames(pages)) return;
   const Hold hold = hold_writes(pages);
   for (Page first = pages.first; first < pages.end(); LongCall::let_others_in()) {
     const Extent end = std::max(extent_of(dirty.find(true, first, pages.end())), extent_of(first) + 1);

@@ -190,6 +190,7 @@ class Arena {
   [[nodiscard]] long change_protection(PageRange pages, int protection) const;
   void prepare_for_no_writing(PageRange pages, int protection);
   [[nodiscard]] bool may_leave_dirty(const Region& region) const;
+  [[nodiscard]] bool has_own_frames(PageRange pages) const;
   void write_back_in_new_child(const Region& region);
   void write_back_under(const Region& region, int protection);
   void mark_protection(PageRange pages);
