@@ -230,6 +230,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [leads-on-long-calls](leads-on-long-calls.md) | Suspected stalls in calls and eviction, and what trials showed |
 | [promises-of-0.6.1](promises-of-0.6.1.md) | Where the manual promised too little or contradicted itself, and how each case stands |
 | [fault-check](fault-check.md), [final-check](final-check.md), [promise-check-0.4](promise-check-0.4.md), [promises-after-0.6.1](promises-after-0.6.1.md), [promises-of-0.7.0](promises-of-0.7.0.md) | Independent checks of the promises |
+| [remainders-of-0.7.0](remainders-of-0.7.0.md) | Which remainders of fixed bugs are listed as open ones |
 | [check-0.6-programs](check-0.6-programs.md), [check-0.6-daemons](check-0.6-daemons.md), [check-0.6-miss-path](check-0.6-miss-path.md), [check-0.6-copies-and-room](check-0.6-copies-and-room.md), [check-0.6-release](check-0.6-release.md) | Independent checks of 0.6.0 |
 
 ## Measurements

@@ -22,11 +22,9 @@ Each had three runs on a busy machine, which is too few to rule it out.
 
 | Remainder | Why |
 |---|---|
-| Whoever has a donor's key can pose as many donors, or stop a host's programs | That is the trust which [the protocol](../docs/protocol.md) states. The remedy is to revoke the key |
 | A look passes bounds checks, and maps executable memory | That is how `--look-ahead` works. It is off by default, and the manual says so |
 | A container keeps what it had opened before an upgrade | No later release can take back a page key that has been read |
 | A daemon of 0.6.1 ignores options that are newer | A released daemon cannot change, and the manual says so. [Where that does harm](bugs/refused-set-removes-the-reservation.md), it is listed |
-| `--slowdown 5` is a factor of five | The option takes a factor or a percentage, as documented |
 | Jobs wait for more cache after a takeover, and a small cgroup gives a run less cache | Each is the recorded cost of a fix |
 | Takeovers, the longest access, scans and the query p99 miss their targets, and a goal can save little | These are figures of speed, which belong to the benchmarks |
 
@@ -34,6 +32,8 @@ Each had three runs on a busy machine, which is too few to rule it out.
 
 They may well be bugs, and have neither a row nor a test.
 
+- Whoever has a donor's key can pose as many donors, or stop a host's programs until the key is revoked.
+- `--slowdown 5` is a factor of five, as documented, though its user may well mean 5%.
 - A host that [repairs very slowly](bugs/frees-pass-for-repair-progress.md) keeps rescuers away, and a repair that needs moves [goes at their pace](bugs/repair-sticks-beside-room.md).
 - Room for repair can be taken [while a host is paused](bugs/repair-room-taken-by-another-host.md), or [misses a `drain`](bugs/allocation-as-a-drain-begins.md).
 - A sleeping worker's part of [a divided reservation](bugs/divided-reservation-loses-pages.md) is withheld for a second.

@@ -26,8 +26,10 @@
 
 `Call::fill` would have fetched stored pages, with an earlier daemon too. But it cannot say that a page is all zeros, or lost, so the caller could have waited for ever.
 
+At first `fetch` loaded only as read-ahead does, which gets no overdraft. A model locked as much as a run's `--limit`, and the move then hung or gave `EBUSY`, in 10 of 10 runs. Its first page now gets a frame as a fault does.
+
 **Cost.** [Some processes cannot move closed pages](closed-pages-cannot-always-move.md), and in those, pages that are closed while locked [stay in the cache](inaccessible-pages-stay.md).
 Under a daemon of 0.7.0, a new library's move of closed data gives `EBUSY` before it begins. At first it began, and a model showed that it could then wait for ever for a `fetch`. A move that is under way as the host goes back still waits for a later daemon. Changed pages that arrive in a read-only mapping leave by the slower copy.
 In three runs each in turn, at a load of 100, moving 16 MiB took 252-321 ms if they were closed, against 307-357, and 292-390 ms if they were read-only, against 263-306.
 
-**Tests.** `NeverWider*` in `tests/programs/behaviour/never_wider_test.cpp`, and `test_an_early_mapping_stays_closed_while_it_grows`.
+**Tests.** `NeverWider*` in `tests/programs/behaviour/never_wider_test.cpp`, `test_an_early_mapping_stays_closed_while_it_grows` and `test_they_move_while_locked_pages_fill_the_quota`.

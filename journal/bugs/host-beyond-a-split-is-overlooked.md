@@ -10,8 +10,9 @@
 A donor that answers lists every host that has copies on it, so `ok-to-stop` answers for those as before.
 Our first fix did the same for `at-risk`. A model then named whole domains, whose silent donors the command could not tell, and lost the pages again. `at-risk` counts every silent donor as lost, so it now always asks.
 
-**Considered.** `forget` could ask the same. But it tells the hidden host nothing, and would need `--force` after every second death, which teaches operators to pass that. Status still sums only the hosts that it knows, beside `DONOR_DOWN`.
+It also left `forget` alone, so as not to teach operators to pass `--force`. A model forgot one far donor, which lifted the guard for the other, and lost about 7,500 of 8,192 pages with no `--force`. `forget` now asks too.
+Status still sums only the hosts that it knows, beside `DONOR_DOWN`.
 
-**Cost.** With dead donors in two domains, `at-risk` says no, and so does `ok-to-stop` about either, until one is forgotten.
+**Cost.** With dead donors in two domains, `at-risk` says no, and so does `ok-to-stop` about either, until one is forgotten. That takes `--force`.
 
 **Tests.** The first two of `tests/faults/reports/test_splits.py`.

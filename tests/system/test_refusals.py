@@ -120,3 +120,30 @@ def test_forks_at_once_keep_within_the_commit_limit(make_cluster):
     cluster = make_cluster(donor_size="1G")
     children = int(cluster.run([sys.executable, "-c", FORKING_POOL], commit_limit="400M", attach="at-once").stdout)
     assert (4 + children) * 64 <= 400, f"{children} children took the run past the limit"
+
+
+# Asks for what can never fit, again and again, while two children ask for what always does.
+GREEDY_BESIDE_MODEST = """
+import mmap, os, time
+def allocate(mib):
+    return mmap.mmap(-1, mib << 20, flags=mmap.MAP_PRIVATE)
+def count_refusals(request):
+    refusals, end = 0, time.monotonic() + 10
+    while time.monotonic() < end:
+        try:
+            request()
+        except OSError:
+            refusals += 1
+    return refusals
+for _ in range(2):
+    if os.fork() == 0:
+        os._exit(min(count_refusals(lambda: allocate(16)), 100))
+held = allocate(256)
+print(count_refusals(lambda: {request}) > 0, [os.wait()[1] for _ in range(2)])
+"""
+
+
+@pytest.mark.parametrize("asked", ["os.fork() or os._exit(0)", "allocate(512)"], ids=["fork", "mmap"])
+def test_a_refusal_gets_no_neighbour_refused(make_cluster, asked):
+    program = [sys.executable, "-c", GREEDY_BESIDE_MODEST.format(request=asked)]
+    assert make_cluster(donor_size="1G").run(program, commit_limit="480M", attach="at-once").stdout == "True [0, 0]\n"

@@ -49,7 +49,7 @@ Result<int> at_risk(const Invocation& call) {
 
   Json processes = Json::array();
   std::vector<std::string> silent;
-  std::vector<std::string> unknown = unknown_beside_silent_donors(survey, *donors);
+  std::vector<std::string> unknown = with_hidden_hosts(survey, unknown_nodes(survey, *donors));
   const auto replies = fleet->ask_all(survey.hosts, question_about(survey, *donors));
   for (auto next = replies.begin(); const Node& host : survey.hosts) {
     const Result<Json>& reply = *next++;

@@ -212,8 +212,8 @@ std::vector<std::string> objections_for_third_copies(const Survey& survey, const
 }
 
 std::vector<std::string> objections_to_stopping(const Survey& survey, const Node& donor) {
-  std::vector<std::string> objections = donor.status ? unknown_nodes(survey, {donor.address})
-                                                     : unknown_beside_silent_donors(survey, {donor.address});
+  std::vector<std::string> objections = unknown_nodes(survey, {donor.address});
+  if (!donor.status) objections = with_hidden_hosts(survey, std::move(objections));
   object_to_sole_copies(survey, donor, objections);
   object_to_ailing_partners(survey, donor, objections);
   object_to_lack_of_room(survey, donor, kLeastCopies, objections);
@@ -259,7 +259,7 @@ std::optional<std::string> sign_of_life(const Survey& survey, const Node& node) 
 std::vector<std::string> objections_to_forgetting(const Survey& survey, const Node& node, bool is_host) {
   std::vector<std::string> objections;
   if (!is_host) {
-    objections = unknown_hosts(survey, {node.address});
+    objections = with_hidden_hosts(survey, unknown_hosts(survey, {node.address}));
     object_to_sole_copies(survey, node, objections);
     return objections;
   }

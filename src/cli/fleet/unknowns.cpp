@@ -66,9 +66,7 @@ std::vector<std::string> unknown_nodes(const Survey& survey, const std::set<Addr
   return unknown;
 }
 
-std::vector<std::string> unknown_beside_silent_donors(const Survey& survey,
-                                                      const std::set<Address>& subjects) {
-  std::vector<std::string> unknown = unknown_nodes(survey, subjects);
+std::vector<std::string> with_hidden_hosts(const Survey& survey, std::vector<std::string> unknown) {
   if (unknown.empty() && silent_donors_may_span_domains(survey)) {
     unknown.push_back(
         "these donors do not answer, and may be serving a host beyond a split of the network: " +

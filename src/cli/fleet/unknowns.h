@@ -17,8 +17,7 @@ bool know_every_host(std::vector<Node> donors);
 // it is about, and may be down.
 std::vector<std::string> unknown_hosts(const Survey& survey, const std::set<Address>& subjects);
 std::vector<std::string> unknown_nodes(const Survey& survey, const std::set<Address>& subjects);
-// The same, for a question that gives up a donor which does not answer.
-std::vector<std::string> unknown_beside_silent_donors(const Survey& survey,
-                                                      const std::set<Address>& subjects);
+// Adds to either, for a question that gives up a donor which does not answer.
+std::vector<std::string> with_hidden_hosts(const Survey& survey, std::vector<std::string> unknown);
 
 }  // namespace farfence::cli

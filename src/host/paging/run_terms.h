@@ -39,9 +39,18 @@ struct RunTerms {
     reserved_extents = extents;
     return true;
   }
-  [[nodiscard]] bool passes_users_limit() const {
+  // Checks and counts in one step. So two processes cannot both take the last of a limit, and a request that
+  // is refused gets no other refused. Reserved room, up to `assured`, was judged when it was granted.
+  enum class Passed : uint8_t { no_limit, runs_limit, users_limit };
+  Passed try_to_commit(uint64_t extents, uint64_t assured) {
     const std::lock_guard lock(user->mutex);
-    return user->taken_extents > user->limit_extents;
+    const uint64_t committed = committed_extents + extents;
+    const uint64_t total = users_total_with(committed, reserved_extents);
+    if (committed > run_limit_extents) return Passed::runs_limit;
+    if (total > user->limit_extents && committed > assured) return Passed::users_limit;
+    user->taken_extents = total;
+    committed_extents = committed;
+    return Passed::no_limit;
   }
   // Under the user's lock.
   [[nodiscard]] uint64_t users_total_with(uint64_t committed, uint64_t reserved) const {

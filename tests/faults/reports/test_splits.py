@@ -15,7 +15,7 @@ def test_no_donor_is_given_up_that_may_serve_a_host_beyond_a_split(make_rig):
     wait_until(lambda: all(f"{donor} is up" in rig.logs()["host1"] for donor in far_side) and rig.socket(1).exists())
     rig.recorder(host=1)
     rig.wait_for(lambda status: [donor["state"] for donor in rig.entry(status, "host0")["donors"]].count("down") == 2)
-    for words in ["ok-to-stop", "donor2"], ["at-risk", "donor2,donor3"], ["at-risk", "a,b"]:
+    for words in ["ok-to-stop", "donor2"], ["at-risk", "donor2,donor3"], ["at-risk", "a,b"], ["forget", "donor2"]:
         answer = rig.cli(*words, check=False)
         assert answer.returncode == 1 and "beyond a split" in answer.stdout + answer.stderr, answer
 

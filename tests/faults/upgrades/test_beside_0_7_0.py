@@ -23,6 +23,9 @@ size = 32 << 20
 blocks = [mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE) for _ in range(2)]
 source, target = (ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(block))) for block in blocks)
 ctypes.memset(source, 7, size)
+libc.mprotect(source, size, mmap.PROT_READ)
+assert libc.madvise(source, size, 21) == 0  # MADV_PAGEOUT. Read again, they are clean, and in the cache.
+ctypes.string_at(source, size)
 libc.mprotect(source, size, 0)
 print("ready", flush=True)
 input()

@@ -43,6 +43,14 @@ def test_they_move_beside_a_child(cluster, steps):
     assert cluster.run(python(MOVER.format(steps=steps)), limit="16M", attach="at-once").stdout == "moved\n"
 
 
+def test_they_move_while_locked_pages_fill_the_quota(cluster):
+    steps = """
+other, locked = map_far(8 << 20, 1)
+assert libc.mlock(ctypes.c_void_p(locked), 8 << 20) == 0
+protect(0)"""
+    assert cluster.run(python(MOVER.format(steps=steps)), limit="8M", attach="at-once").stdout == "moved\n"
+
+
 @pytest.mark.known_bug("closed-pages-cannot-always-move", shows="refused")
 def test_they_move_in_a_process_that_cannot_read_itself(cluster):
     steps = "os.setuid(65534)\nif os.fork(): os._exit(os.wait()[1] != 0)\nprotect(0)"

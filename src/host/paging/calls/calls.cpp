@@ -81,7 +81,7 @@ Instant Calls::step(Outgoing& outgoing, Instant now) {
   if (!verdict) return backoff_.next_look(now);
   backoff_.reset();
 
-  room_.busy() ? charge_.review() : charge_.expect(0);
+  room_.busy() ? charge_.review() : charge_.expect_nothing();
   const std::string reason = reason_for(*call_, *verdict);
   if (!reason.empty() && context_.run.on_refusal) context_.run.on_refusal(*verdict, reason);
   context_.discarding = {};
@@ -195,7 +195,7 @@ Calls::Verdict Calls::commit(Call& call, Instant now) {
   if (!verdict || verdict == Refusal::none) return verdict;
   call.deserves_retry |= room_.give_back_unused();
   if (tries_again(call, *verdict, now)) {
-    charge_.expect(0);
+    charge_.expect_nothing();
     return std::nullopt;
   }
   call.refusal = verdict;
@@ -220,8 +220,7 @@ Calls::Verdict Calls::try_commit(Call& call, Instant now) {
         missing.push_back(extent_of(page));
     }
     room_.keep(extent_of(call.pages.first), extent_after(call.pages));
-    charge_.expect(missing.size());
-    if (const Result<> allowed = charge_.check_limits(); !allowed)
+    if (const Result<> allowed = charge_.expect(missing.size()); !allowed)
       return refuse(call, Refusal::limit, allowed.error());
   }
   const size_t first = call.backed;
@@ -360,6 +359,11 @@ Calls::Verdict Calls::fetch(Call& call, Instant now) {
     if (table.state(page) == PageState::outbox && !outbox_.shown(page) &&
         context_.space.install({page, 1}, outbox_.contents(page), /*writable=*/false).pages != 0)
       outbox_.show(page);
+  }
+  if (table.state(first) == PageState::absent) {  // It has a fault's right to a frame.
+    finder_.begin_pass();
+    finder_.end_pass(finder_.find_frame(/*write=*/false, now) && loader_.read_ahead(first, /*write=*/false),
+                     now);
   }
   Prefetch(context_, loader_, eviction_).start({.ranges = {call.pages}, .stored_only = true});
   const PageState state = table.state(first);

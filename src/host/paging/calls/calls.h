@@ -4,6 +4,7 @@
 
 #include "host/paging/backoff.h"
 #include "host/paging/calls/snapshot.h"
+#include "host/paging/fetching/frame_finder.h"
 #include "host/paging/room/write_room.h"
 
 namespace farfence::host {
@@ -88,6 +89,7 @@ class Calls {
   const Repair& repair_;
   Charge& charge_;
   WriteRoom& room_;
+  FrameFinder finder_{context_, outbox_, eviction_};
   std::optional<Call> call_;
   Backoff backoff_{1ms};
   Budget budget_;  // Of the present step.

@@ -22,19 +22,30 @@ void Charge::review() {
 
 void Charge::add(int64_t extents) { context_.run.count_committed(extents); }
 
-Result<> Charge::check_totals() const {
-  const RunTerms& run = context_.run;
-  const auto past = [](const char* limit, uint64_t extents) {
-    return fail("{} is {}", limit, format_size(extents * kExtentBytes));
+Result<> Charge::expect(uint64_t extents) {
+  expect_nothing();
+  if (extents == 0) return {};
+  if (Result<> taken = take(extents, charged_ + extents); !taken) return taken;
+  expected_ = extents;
+  charged_ += extents;
+  context_.replicas.table_room.claim(charged_);
+  return {};
+}
+
+Result<> Charge::take(uint64_t extents, uint64_t own) {
+  using enum RunTerms::Passed;
+  RunTerms& run = context_.run;
+  const auto past = [](const char* limit, uint64_t most) {
+    return fail("{} is {}", limit, format_size(most * kExtentBytes));
   };
-  if (run.committed_extents > run.run_limit_extents)
-    return past("the run's --commit-limit", run.run_limit_extents);
-  if (context_.map.tally().count_committed() + expected_ > run.process_limit_extents)
+  if (own > run.process_limit_extents)
     return past("the host's process-commit-limit", run.process_limit_extents);
-  // Reserved room was judged when it was granted.
-  if (run.passes_users_limit() &&
-      run.committed_extents > context_.fleet.reservations.assured(*run.room, context_.map.wanted()))
-    return past("the host's user-commit-limit", run.user->limit_extents);
+  RunTerms::Passed passed = run.try_to_commit(extents, /*assured=*/0);
+  if (passed == users_limit)
+    passed =
+        run.try_to_commit(extents, context_.fleet.reservations.assured(*run.room, context_.map.wanted()));
+  if (passed == runs_limit) return past("the run's --commit-limit", run.run_limit_extents);
+  if (passed == users_limit) return past("the host's user-commit-limit", run.user->limit_extents);
   return {};
 }
 
@@ -55,10 +66,12 @@ std::string Charge::cause_of(Refusal refusal) const {
 }
 
 Result<> Advance::raise() {
-  const uint64_t more = minus_or_zero(parent_.context_.map.tally().count_committed(), extents_->load());
-  *extents_ += more;
-  parent_.add(static_cast<int64_t>(more));
-  return more == 0 ? Result<>() : parent_.check_totals();
+  const uint64_t own = parent_.context_.map.tally().count_committed();
+  const uint64_t more = minus_or_zero(own, extents_->load());
+  if (more == 0) return {};
+  Result<> taken = parent_.take(more, own);
+  if (taken) *extents_ += more;
+  return taken;
 }
 
 }  // namespace farfence::host

@@ -15,17 +15,15 @@ class Charge {
 
   // After extents have gained or lost their room.
   void review();
-  // So many are being asked for. They are charged before the check, so that two processes cannot both take
-  // the last of a limit.
-  void expect(uint64_t extents) {
-    expected_ = extents;
+  // So many are being asked for. They are charged, unless a limit refuses them.
+  [[nodiscard]] Result<> expect(uint64_t extents);
+  void expect_nothing() {
+    expected_ = 0;
     review();
   }
   // After a takeover, the counts of the run, its user, reserved room and `state-dir` lack every process that
   // has yet to be restored. Until they are whole, no room is granted or refused.
   [[nodiscard]] bool counts_are_whole() const { return !context_.fleet.is_restoring(); }
-  // Whether what is being asked for is allowed.
-  [[nodiscard]] Result<> check_limits() const { return expected_ == 0 ? Result<>() : check_totals(); }
   [[nodiscard]] Claim claim() const { return context_.run.latency_class ? Claim::latency : Claim::batch; }
 
   // Empty unless the donors refused.
@@ -37,7 +35,8 @@ class Charge {
   friend class Advance;
 
   void add(int64_t extents);
-  [[nodiscard]] Result<> check_totals() const;
+  // Adds them if the limits allow that, with `own` as what this process then has.
+  [[nodiscard]] Result<> take(uint64_t extents, uint64_t own);
 
   Context& context_;
   uint64_t charged_ = 0;
@@ -54,7 +53,7 @@ class Advance {
     if (extents_) parent_.add(-static_cast<int64_t>(extents_->exchange(0)));
   }
 
-  // Raises it to all that the parent has now, and says whether that is allowed.
+  // Raises it to all that the parent has now, unless a limit refuses that.
   [[nodiscard]] Result<> raise();
   void offer_to(ExtentTally& child) const { child.advance = extents_; }
 

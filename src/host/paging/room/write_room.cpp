@@ -167,8 +167,7 @@ void WriteRoom::begin(Instant now) {
   choose(now);
   if (!busy()) return;
   asked_at_ = now;
-  charge_.expect(asked_.size());
-  if (const Result<> allowed = charge_.check_limits(); !allowed)
+  if (const Result<> allowed = charge_.expect(asked_.size()); !allowed)
     return end(Refusal::limit, allowed.error(), now);
   step(now);
 }
@@ -237,7 +236,7 @@ void WriteRoom::end(Refusal verdict, const std::string& cause, Instant now) {
   asked_.clear();
   ++verdicts_;
   context_.table.count_change();
-  charge_.expect(0);
+  charge_.expect_nothing();
 }
 
 void WriteRoom::note_refusal(Extent extent, Need& need, Instant now) {
