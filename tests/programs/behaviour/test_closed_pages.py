@@ -43,10 +43,11 @@ def test_they_move_beside_a_child(cluster, steps):
     assert cluster.run(python(MOVER.format(steps=steps)), limit="16M", attach="at-once").stdout == "moved\n"
 
 
-def test_they_move_while_locked_pages_fill_the_quota(cluster):
+def test_they_move_while_locked_pages_fill_the_quota(make_cluster):
+    cluster = make_cluster(cache="256M")
     steps = """
-other, locked = map_far(8 << 20, 1)
-assert libc.mlock(ctypes.c_void_p(locked), 8 << 20) == 0
+locked = map_far(8 << 20)
+assert libc.mlock(ctypes.c_void_p(locked[1]), 8 << 20) == 0
 protect(0)"""
     assert cluster.run(python(MOVER.format(steps=steps)), limit="8M", attach="at-once").stdout == "moved\n"
 
