@@ -110,7 +110,7 @@ BUGS = {
         Edit("src/channel/channel.h", "(forking || ", "(false || "),
     ],
     "a parent's dirty pages leave before its child has adopted them": [
-        Edit("src/host/paging/calls/calls.cpp", "  context_.channel.holds.forking;", "false;"),
+        Edit("src/host/paging/calls/calls.cpp", "fork) || context_.channel.holds.forking;", "fork);"),
     ],
     "a child's versions do not follow its parent's while they are copied": [
         Edit("src/host/paging/page_table.cpp", "if (page >= copied_) return;", "if (true) return;"),
