@@ -1,5 +1,6 @@
 """A fleet to break: the daemons as an operator runs them, each at its own address, with recorders on them."""
 
+import contextlib
 import itertools
 import json
 import os
@@ -12,8 +13,8 @@ from pathlib import Path
 
 import store
 from check import Verdict, has_all_copies, has_two_copies
-from local_cluster import (FARFENCE, STARVED, Cluster, MiB, children_of, execute, farfence, flags, in_a_test,
-                           make_keys, process_state, wait_until)
+from local_cluster import (FARFENCE, STARVED, Cluster, MiB, children_of, execute, farfence, flags, has_answered,
+                           in_a_test, make_keys, process_state, wait_until)
 from record import CLIENTS, PATIENCE, Recorder, Sampler, await_ok, sample_status
 from room import GRACE
 
@@ -52,13 +53,16 @@ class Rig(Cluster):
         self._sampler = sample_status(self.record, self.cli)
 
     def close(self):
-        for stop in [recorder.stop_watching for recorder in self.recorders] + [self._stop_sampling, self._leave_room]:
-            try:
+        """A sampler's failure is raised only once everything has been ended."""
+        def stop_sampler(stop):
+            with contextlib.suppress(OSError):  # What it watched has died, which the test has reported already.
                 stop()
-            except OSError:  # What it watched has died, which the test has reported already.
-                pass
-        super().close()
-        shutil.rmtree(self.memory)
+
+        with contextlib.ExitStack() as closing:  # In reverse order.
+            closing.callback(shutil.rmtree, self.memory)
+            closing.callback(super().close)
+            for stop in [self._leave_room, self._stop_sampling, *(each.stop_watching for each in self.recorders)]:
+                closing.callback(stop_sampler, stop)
 
     def _stop_sampling(self):
         sampler, self._sampler = self._sampler, None
@@ -324,16 +328,11 @@ class Rig(Cluster):
         """A node's part of the status. One that has never answered has no name there."""
         return next((node for node in status["hosts"] + status["donors"] if node["address"] == self.address(name)), {})
 
-    def node(self, name):
-        return self.entry(self.status(), name)
-
-    def report_of(self, name):
-        """Its part of the first status that it answers. That of a node which was too slow has no figures."""
-        return self.entry(self.wait_for(lambda status: self.entry(status, name).get("state", "down") != "down"), name)
-
     def counter(self, name):
-        """The sum of a counter over the donors that answer."""
-        return sum(donor["counters"][name] for donor in self.status()["donors"] if donor["state"] != "down")
+        """The sum of a counter over the donors that run, and are not paused."""
+        awake = set(self.donors) & set(self.alive()) - self._paused
+        status = self.wait_for(lambda status: all(has_answered(self.entry(status, donor)) for donor in awake))
+        return sum(donor["counters"][name] for donor in status["donors"] if has_answered(donor))
 
     def wait_for(self, condition, timeout=PATIENCE):
         return super().wait_for(condition, timeout)

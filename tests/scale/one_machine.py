@@ -232,7 +232,7 @@ def host(processes=48, space_mib=120 << 10, cache_mib=8 << 10, scan_mib=16 << 10
         metadata = metadata_bytes(daemon, programs + idlers)
         for idler in idlers:
             idler.ask("scan")
-        committed = cluster.node("host0")["committed_bytes"]
+        committed = cluster.report_of("host0")["committed_bytes"]
         return figures | {"committed_gib": round(committed / GiB, 1), "metadata_mib": round(metadata / MiB),
                           "metadata_percent_of_committed": round(100 * metadata / committed, 4),
                           "scan_metadata_percent_of_written": round(100 * (metadata - before) / scan_mib / MiB, 3)}

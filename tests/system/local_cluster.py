@@ -125,6 +125,11 @@ def make_keys(directory):
     Path(directory, "operators").write_text(farfence("keygen", "--operator", f"{directory}/operator.key").stdout)
 
 
+def has_answered(entry):
+    """In status, a node that was too slow lacks most figures, and seems to have no partitions and no copies."""
+    return entry.get("state", "down") != "down"
+
+
 def in_a_test():
     return "PYTEST_CURRENT_TEST" in os.environ
 
@@ -209,13 +214,21 @@ class Cluster:
         self._pids = {node["name"]: node["pid"] for node in status["hosts"] + status["donors"]}
         return status
 
-    def node(self, name):
-        status = self.status()
+    def entry(self, status, name):
         return next(node for node in status["hosts"] + status["donors"] if node["name"] == name)
 
+    def node(self, name):
+        """Its part of one status, whether or not it has answered."""
+        return self.entry(self.status(), name)
+
+    def report_of(self, name):
+        """Its part of the first status that it answers."""
+        return self.entry(self.wait_for(lambda status: has_answered(self.entry(status, name))), name)
+
     def partitions(self, name=None):
-        return [partition for host in self.status()["hosts"] for partition in host["partitions"]
-                if name in (None, partition["name"])]
+        """From the first status that a host answers."""
+        hosts = self.wait_for(lambda status: any(map(has_answered, status["hosts"])))["hosts"]
+        return [partition for host in hosts for partition in host["partitions"] if name in (None, partition["name"])]
 
     def wait_for(self, condition, timeout=30):
         """Returns the first status for which condition(status) holds."""

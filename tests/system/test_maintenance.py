@@ -24,7 +24,7 @@ def test_a_drain_needs_somewhere_to_go_and_can_be_cancelled(make_cluster):
 
     cluster.up(donors=3)
     cluster.cli("drain", "donor0")
-    assert cluster.node("donor2")["committed_bytes"] > 0 and cluster.pid("host0") == host
+    assert cluster.report_of("donor2")["committed_bytes"] > 0 and cluster.pid("host0") == host
     cluster.cli("drain", "donor0", "--cancel")
     assert cluster.node("donor0")["state"] == "up"
     holder.check()

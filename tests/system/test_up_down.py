@@ -55,7 +55,7 @@ def test_down_ends_its_own_cluster_alone_and_leaves_no_pages(make_cluster):
     assert len(ended.status()["donors"]) == 2
     ended.cli("down")
     ended.up(cache="16M")
-    assert ended.node("host0")["cache_bytes"] == 16 * MiB and len(ended.status()["donors"]) == 3
+    assert ended.report_of("host0")["cache_bytes"] == 16 * MiB and len(ended.status()["donors"]) == 3
 
 
 @pytest.fixture
@@ -68,9 +68,9 @@ def test_down_and_empty_discard_pages_that_are_kept_elsewhere(elsewhere, make_cl
     cluster = make_cluster(donors=2, host_option=f"state-dir={elsewhere}")
     cluster.up(donors=3, donor_option=f"store={elsewhere}/pages")
     (elsewhere / "run-notes").touch()
-    identity = cluster.node("donor2")["identity"]
+    identity = cluster.report_of("donor2")["identity"]
     cluster.restart("donor2", empty=True)
-    assert cluster.node("donor2")["identity"] != identity
+    assert cluster.report_of("donor2")["identity"] != identity
     program = cluster.start(["sh", "-c", "echo ready; read line"], attach="at-once")
     assert program.stdout.readline() == "ready\n"
     cluster.cli("down")

@@ -17,7 +17,7 @@ def test_full_donors_refuse_and_grants_resume_when_room_returns(make_rig):
     rig = make_rig(donors=3, donor_mib=64)
     first = grab(rig)
     assert first.refusals() == ["capacity"] and first.granted_bytes() >= 48 * MiB
-    assert rig.node("host0")["refusals"]["capacity"] > 0
+    assert rig.report_of("host0")["refusals"]["capacity"] > 0
     first.finish()
     second = grab(rig, plain=True)
     assert second.refusals() == ["ENOMEM"] and second.granted_bytes() >= 16 * MiB

@@ -155,7 +155,7 @@ def test_a_write_that_finds_no_room_fails_with_the_cause(make_rig, terms, line, 
     program = start(rig, "allocate(256)", **terms)
     errors = program.communicate(line + "\n", timeout=PATIENCE)[1]
     assert program.returncode == status and "cannot write to more memory" in errors and words in errors
-    assert rig.node("host0")["refusals"][cause] == 1
+    assert rig.report_of("host0")["refusals"][cause] == 1
 
 
 def test_relatives_keep_their_room_through_restarts_and_repairs(make_rig):
@@ -213,7 +213,7 @@ def test_without_the_option_a_refusal_names_it(make_rig, lines, cause, words):
     program = start(rig, *lines[:-1], commit=None)
     output, errors = program.communicate(lines[-1] + "\n", timeout=PATIENCE)
     assert output.strip() == NO_MEMORY and words in errors and "--commit touch" in errors
-    assert rig.node("host0")["refusals"][cause] == 1
+    assert rig.report_of("host0")["refusals"][cause] == 1
 
 
 def test_both_kinds_keep_their_pages_on_full_donors_through_forks_and_a_death(make_rig):

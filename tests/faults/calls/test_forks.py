@@ -86,7 +86,7 @@ def test_a_fork_during_a_drain(make_rig):
 def test_a_fork_that_the_fleet_has_no_room_for_is_refused(rig):
     parent = start_parent(rig, 320)
     assert next_step(parent) == "Cannot allocate memory"
-    assert rig.node("host0")["refusals"]["capacity"] == 1
+    assert rig.report_of("host0")["refusals"]["capacity"] == 1
 
 
 def test_forks_wait_for_other_copies_to_move_if_only_one_donor_has_room(make_rig):
@@ -117,7 +117,7 @@ def test_a_fork_with_one_donor_left_is_refused_and_does_not_wait_for_ever(make_r
     rig.await_problem("SINGLE_COPY")
     print(file=parent.stdin, flush=True)
     assert parent.communicate(timeout=PATIENCE)[0] == "Cannot allocate memory\n"
-    assert rig.node("host0")["refusals"]["replicas"] == 1
+    assert rig.report_of("host0")["refusals"]["replicas"] == 1
 
 
 def test_a_fork_that_waits_in_vain_for_room_to_repair_says_so(make_rig):

@@ -50,7 +50,7 @@ def await_named(rig, code, *words):
 
 
 def copies_on(rig, donor):
-    return next(view["copies"] for view in rig.node("host0")["donors"] if view["name"] == donor)
+    return next(view["copies"] for view in rig.report_of("host0")["donors"] if view["name"] == donor)
 
 
 def verify_stalls(rig):

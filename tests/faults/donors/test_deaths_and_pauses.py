@@ -13,7 +13,7 @@ pytestmark = pytest.mark.usefixtures("owned_memory")
 def test_donors_die_one_after_another(rig):
     rig.load(roles="rwsa")
     for donor in "donor0", "donor1":
-        assert rig.node(donor)["counters"]["pages_written"] > 0
+        assert rig.report_of(donor)["counters"]["pages_written"] > 0
         rig.kill(donor)
         rig.await_progress()
         rig.await_two_copies()

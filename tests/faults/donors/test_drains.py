@@ -86,7 +86,7 @@ def test_a_drain_never_leaves_fewer_than_two_copies(rig):
 def test_a_drained_donor_can_go_with_another_and_nothing_is_lost(make_cluster):
     cluster = make_cluster(donors=4)
     holder = Holder(cluster)
-    assert cluster.node("donor0")["committed_bytes"] > 0
+    assert cluster.report_of("donor0")["committed_bytes"] > 0
     drain_and_watch(cluster, [cluster.dir / "run" / f"{donor}.store" for donor in DONORS],
                     lambda status: status["donors"][0])
     assert "is empty" in cluster.cli("drain", "donor0").stdout

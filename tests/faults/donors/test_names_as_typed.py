@@ -66,7 +66,7 @@ def test_a_new_daemon_moves_apart_what_the_last_put_in_one_rack(make_rig):
 def test_donors_rescue_into_another_rack(make_rig):
     rig = make_rig(donors=4, donor_mib=128, domains=[*SPELLINGS, "rack-8"])
     program = writer(rig, 0, "1 1")
-    needed = rig.node("donor3")["committed_bytes"]
+    needed = rig.report_of("donor3")["committed_bytes"]
     spare = rig.add_donor(128, "rack-9")
     rig.await_health()
     rig.kill("host0", "donor3")

@@ -13,12 +13,12 @@ def mib_in(path):
 def test_a_donor_shrinks_and_grows_under_load(make_rig):
     rig = make_rig(donors=4, donor_mib=128)
     rig.load(roles="rws")
-    assert rig.node("donor0")["committed_bytes"] > 16 * MiB
+    assert rig.report_of("donor0")["committed_bytes"] > 16 * MiB
     rig.cli("resize", "donor0", "16M")
     assert mib_in(rig.store("donor0")) < 20
     rig.restart("donor0")
     rig.await_health()
-    assert rig.node("donor0")["capacity_bytes"] == 16 * MiB
+    assert rig.report_of("donor0")["capacity_bytes"] == 16 * MiB
     rig.cli("resize", "donor0", "160M")
     assert mib_in(rig.store("donor0")) >= 160
     rig.restart("donor1", empty=True)
@@ -32,7 +32,7 @@ def test_a_donor_keeps_the_room_for_repair_and_says_when_it_cannot_grow(mount_tm
     for size, cause in ("16M", "cannot shrink donor0"), ("1000T", "its size can be"):
         refusal = rig.cli("resize", "donor0", size, check=False)
         assert refusal.returncode == 1 and cause in refusal.stderr
-        assert rig.node("donor0")["size_bytes"] == 96 * MiB
+        assert rig.report_of("donor0")["size_bytes"] == 96 * MiB
     short = rig.cli("resize", "donor0", "128M", check=False)
     assert short.returncode == 1 and "lends 108 MiB for now" in short.stderr
     assert "donor0 lends 108 MiB of its 128 MiB" in rig.cli("doctor", "--socket", rig.socket(), check=False).stdout
@@ -44,5 +44,5 @@ def test_a_donor_shrinks_though_its_copies_take_others_above_the_mean(make_rig, 
     rig = make_rig(donors=5, donor_mib=[256] * 4 + [largest_mib])
     rig.clean_recorder(size=64 * MiB)
     rig.cli("resize", "donor0", "4M", "--no-wait")
-    wait_until(lambda: rig.node("donor0")["committed_bytes"] <= 4 * MiB)
+    wait_until(lambda: rig.report_of("donor0")["committed_bytes"] <= 4 * MiB)
     rig.verify()

@@ -65,7 +65,7 @@ class Machines(Rig):
 
     def await_up(self, host):
         self.wait_for(lambda status: self.entry(status, host).get("state") == "up")
-        return self.node(host)["identity"]
+        return self.report_of(host)["identity"]
 
     def await_committed(self, committed):
         self.wait_for(lambda status: status["committed_bytes"] == committed)
@@ -390,7 +390,7 @@ def test_running_donors_miss_a_hosts_move_or_reboot(rig, steps):
                                             ("move reboot reboot move reboot", "ENDED_BOOTS")])
 def test_a_donor_misses_a_hosts_moves_and_reboots(rig, steps, problem):
     doomed, identity = rig.recorder(size=64 * MiB), rig.await_up("host0")
-    assert rig.node("donor2")["committed_bytes"] > 0
+    assert rig.report_of("donor2")["committed_bytes"] > 0
     rig.kill("donor2")
     for number, step in enumerate(steps.split()):
         if step == "move":

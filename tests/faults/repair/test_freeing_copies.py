@@ -88,4 +88,4 @@ def test_a_fork_is_refused_if_no_donor_can_reach_the_last_copy(make_rig):
     rig.await_problem("SINGLE_COPY")
     print(file=parent.stdin, flush=True)
     assert parent.communicate(timeout=PATIENCE)[0] == "Cannot allocate memory\n"
-    assert rig.node("host0")["refusals"]["replicas"] == 1
+    assert rig.report_of("host0")["refusals"]["replicas"] == 1

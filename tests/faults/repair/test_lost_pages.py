@@ -19,7 +19,7 @@ def lost_pages(recorder):
 def test_two_donors_are_destroyed(make_rig):
     rig = make_rig(donors=3)
     recorder = rig.clean_recorder(size=96 * MiB)
-    spared = rig.node("donor2")["committed_bytes"]
+    spared = rig.report_of("donor2")["committed_bytes"]
     rig.restart("donor0", "donor1", empty=True)
     lost = lost_pages(recorder)
     assert len(np.unique(lost // 1024)) * 4 * MiB in (96 * MiB - spared, 92 * MiB - spared) and len(lost)

@@ -58,7 +58,7 @@ def take_all(rig, name="recorder", host=0):
 def measure_room(rig, name="recorder", host=0):
     """The bytes that a program is granted."""
     recorder = take_all(rig, name, host)
-    committed = rig.node(rig.hosts[host])["committed_bytes"]
+    committed = rig.report_of(rig.hosts[host])["committed_bytes"]
     recorder.finish()
     rig.wait_for(lambda status: status["committed_bytes"] == 0)
     return committed
@@ -352,7 +352,7 @@ def test_adding_a_large_donor_takes_no_room_away(make_rig):
     large = rig.add_donor(1536)
     rig.await_health()
     take_all(rig, "after")
-    assert rig.node("host0")["committed_bytes"] >= before, "less is granted"
+    assert rig.report_of("host0")["committed_bytes"] >= before, "less is granted"
     rig.kill(large)
     await_down(rig, large)
     await_repair(rig)

@@ -45,7 +45,7 @@ def test_jobs_start_in_order_as_room_appears_though_both_daemons_are_killed(make
     await_line(rig, "second")
     end(first)
     assert next_line(second) == "ready"
-    assert not any(rig.node("host0")["refusals"].values())
+    assert not any(rig.report_of("host0")["refusals"].values())
 
 
 def test_a_wait_that_is_in_vain_ends_with_the_cause(make_rig):
@@ -53,7 +53,7 @@ def test_a_wait_that_is_in_vain_ends_with_the_cause(make_rig):
     shell(rig, "holder", reserve_room=ROOM * MiB)
     late = rig.run(["true"], check=False, reserve_room=ROOM * MiB, wait_for_room="1500ms")
     assert late.returncode == 125 and "waited 1.5 s for room in vain" in late.stderr and '"holder"' in late.stderr
-    assert rig.node("host0")["refusals"]["capacity"] == 1
+    assert rig.report_of("host0")["refusals"]["capacity"] == 1
     huge = rig.run(["true"], check=False, reserve_room="1G", wait_for_room="1h")
     assert huge.returncode == 125 and "no wait would help: cannot reserve room for 1 GiB" in huge.stderr
     sizeless = rig.run(["true"], check=False, wait_for_room="1h")

@@ -117,7 +117,7 @@ def test_a_full_fleet_that_keeps_room_for_a_rack_repairs_one(make_rig):
     rig.restart("donor1")
     rig.await_health()
     rig.recorder(size=1024 * MiB, piece=4 * MiB, roles="w", run_class="latency")
-    assert rig.node("host0")["committed_bytes"] == 88 * MiB
+    assert rig.report_of("host0")["committed_bytes"] == 88 * MiB
     assert rig.status_of_all_donors()["repairable_loss"] == "domain"
     assert not at_risk(rig, "a") and at_risk(rig, "a", "b") == {"recorder"}
     rig.kill(*rig.donors[::3])

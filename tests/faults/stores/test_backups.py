@@ -92,7 +92,7 @@ def test_a_donor_on_a_copy_of_anothers_store_does_not_deny_its_pages(make_rig, t
     rig.outlast_grace()
     rig.resume("donor0")
     rig.outlast_grace()
-    assert not rig.node("host0")["lost_bytes_total"], "pages that donor0 holds were called lost"
+    assert not rig.report_of("host0")["lost_bytes_total"], "pages that donor0 holds were called lost"
     rig.restart("donor2", empty=True)
     rig.verify()
 

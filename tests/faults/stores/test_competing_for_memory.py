@@ -192,7 +192,7 @@ def test_a_donor_whose_tmpfs_is_nearly_full_costs_no_more_room_than_a_dead_one(m
     rig.kill("donor0")
     await_down(rig, "donor0")
     take_all(rig, "second")
-    assert beside_a_full_one >= rig.node("host0")["committed_bytes"], "less than beside a dead one"
+    assert beside_a_full_one >= rig.report_of("host0")["committed_bytes"], "less than beside a dead one"
 
 
 @pytest.mark.at_once
@@ -200,4 +200,4 @@ def test_a_donor_that_got_no_memory_does_not_pass_for_one_that_was_never_there(m
     rig = make_rig(donors=3, donor_mib=64)
     move_stores(rig, [mount_tmpfs(70), mount_tmpfs(70), mount_tmpfs(2)])
     hoard(rig)
-    assert rig.node("host0")["committed_bytes"] == 0, "memory was granted that a death would leave single"
+    assert rig.report_of("host0")["committed_bytes"] == 0, "memory was granted that a death would leave single"

@@ -156,7 +156,7 @@ def test_a_store_that_was_cut_while_stopped_is_served_from_a_full_tmpfs(make_rig
     with filled(tmpfs):
         (tmpfs / "spare").unlink()
         rig.revive("donor0")
-        assert rig.node("donor0")["capacity_bytes"] < 64 * MiB
+        assert rig.report_of("donor0")["capacity_bytes"] < 64 * MiB
     rig.await_health()
     rig.verify()
 
@@ -170,8 +170,8 @@ def test_a_donor_whose_size_does_not_fit_lends_what_it_has_until_there_is_room(m
         rig.configure("donor0", size="128M")
         rig.start_node("donor0")
         rig.await_health()
-        assert rig.node("donor0")["capacity_bytes"] == 64 * MiB
-    wait_until(lambda: rig.node("donor0")["capacity_bytes"] == 128 * MiB)
+        assert rig.report_of("donor0")["capacity_bytes"] == 64 * MiB
+    wait_until(lambda: rig.report_of("donor0")["capacity_bytes"] == 128 * MiB)
     rig.restart("donor1", empty=True)
     rig.verify()
 
@@ -184,4 +184,4 @@ def test_a_reader_that_maps_a_store_takes_none_of_its_room(make_rig, tmpfs):
     with open(tmpfs / "store", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapped:
         assert mapped.find(b"a signature that no page has") == -1
     assert (tmpfs / "store").stat().st_blocks == held
-    assert rig.node("donor0")["capacity_bytes"] == 128 * MiB
+    assert rig.report_of("donor0")["capacity_bytes"] == 128 * MiB

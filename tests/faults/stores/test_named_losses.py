@@ -8,7 +8,7 @@ from stores.test_misplaced_pages import RIGHT, check_donor0_alone, writer
 
 def repaired(rig):
     rig.await_health()
-    return rig.node("host0")["repaired_bytes_total"]
+    return rig.report_of("host0")["repaired_bytes_total"]
 
 
 def test_forgetting_a_host_puts_no_other_hosts_copy_in_doubt(make_rig):
@@ -16,7 +16,7 @@ def test_forgetting_a_host_puts_no_other_hosts_copy_in_doubt(make_rig):
     program = writer(rig, 0, "1 1")
     writer(rig, 1, "1 1")
     rig.kill("host1")
-    before = rig.node("host0")["repaired_bytes_total"]
+    before = rig.report_of("host0")["repaired_bytes_total"]
     rig.cli("forget", "host1", "--force")
     assert repaired(rig) == before
     assert ask(program, "check") == RIGHT

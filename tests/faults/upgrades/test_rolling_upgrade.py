@@ -76,7 +76,7 @@ class Machines(Rig):
         wait_until(lambda: wanted.items() <= self.notes(name).items(), what=f"{name} to note {wanted}")
 
     def libraries(self):
-        return {process["pid"]: process["library_release"] for process in self.node("host0")["partitions"]}
+        return {process["pid"]: process["library_release"] for process in self.report_of("host0")["partitions"]}
 
 
 @pytest.fixture(scope="module")

@@ -118,7 +118,7 @@ def test_the_host_shows_a_refusal_that_the_parent_hides(cluster):
 with contextlib.suppress(OSError):
     subprocess.run(sys.argv[1], stderr=subprocess.DEVNULL)"""
     assert cluster.run([sys.executable, "-c", script, PROGRAMS / "without_libc"], name="hider").stderr == ""
-    [entry] = wait_until(lambda: [it for it in cluster.node("host0")["recent_refusals"] if it["name"] == "hider"])
+    [entry] = wait_until(lambda: [it for it in cluster.report_of("host0")["recent_refusals"] if it["name"] == "hider"])
     assert entry["cause"] == "exec" and "without_libc links no library" in entry["reason"]
     wait_until(lambda: "without_libc links no library" in cluster.logs()["host0"])
 

@@ -111,7 +111,7 @@ def test_a_reservation_can_be_had_again_the_moment_its_run_ends(make_cluster):
 @pytest.mark.parametrize("donor", ["donor0", "donor1", "donor2"])
 def test_any_donor_may_die_midway(cluster, donor):
     sweeper = Sweeper(cluster)
-    assert cluster.node(donor)["committed_bytes"] > 0
+    assert cluster.report_of(donor)["committed_bytes"] > 0
     count = start_sweeps(cluster, sweeper)
     cluster.kill(donor)
     finish_sweeps(sweeper, count)
