@@ -101,15 +101,22 @@ def test_workers_divide_the_reservation_if_told_to(rig):
     wait_until(lambda: sum(part > 0.45 * RESERVED for part in reserved_by_pid(rig).values()) == 2)
 
 
-def test_a_stopped_neighbour_does_not_keep_a_service_from_restarting(rig):
+@pytest.mark.parametrize("traced", [False, True], ids=["sampled", "counted at each eviction"])
+def test_a_stopped_neighbour_does_not_keep_a_service_from_restarting(rig, traced):
+    """Samples can miss a brief dip on busy cores. The tracer cannot, but it slows the evictor."""
     first = rig.recorder("service", reserve=RESERVED, size=48 * MiB, limit=0)
     hog = rig.neighbour("dirty", 96)
     first.finish()
     wait_until(lambda: not rig.partitions("service"))
     time.sleep(1)  # The hog would have had every frame by now.
     os.kill(hog.pid, signal.SIGSTOP)
-    rig.recorder("service", reserve=RESERVED, size=48 * MiB, limit=0).do("work").await_progress()
-    assert rig.verify()["samples_below_reservation"] == 0
+    second = rig.recorder("service", reserve=RESERVED, size=48 * MiB, limit=0)
+    if traced:
+        second.watch_evictions(RESERVED)
+        second.watch_reservation(RESERVED)
+    second.do("work").await_progress()
+    figures = rig.verify()
+    assert figures["samples_below_reservation"] == 0 and (figures["evictions"] > 0) == traced
 
 
 @pytest.mark.at_once
