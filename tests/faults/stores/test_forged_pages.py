@@ -108,15 +108,24 @@ def test_a_link_that_spoils_every_page_loses_none(make_rig):
     assert next_line(program) == RIGHT
 
 
+def replace_donor1_from_the_forger(rig, mib):
+    """A host that has seen the forgery rightly keeps donor1's copies for good."""
+    def is_replaced():
+        assert "has a forged page" not in rig.logs()["host0"], "the host has seen the forgery too soon"
+        return copies_on(rig, "donor1") == 0
+
+    rig.kill("donor1")
+    await_down(rig, "donor1")  # A copy that is made sooner is read back.
+    rig.add_donor(mib, domain="donor1")
+    wait_until(is_replaced, PATIENCE, what="repair from the forger")
+
+
 def test_a_child_whose_copies_all_come_from_a_forger_does_not_wait(make_rig):
     rig = make_rig(donors=2, donor_mib=192)
     program = rig.start([sys.executable, "-c", FORKS_A_READER], limit="8M")
     assert next_line(program) == "ready"
     forge_at_donor0(rig, every=128)
-    rig.kill("donor1")
-    await_down(rig, "donor1")  # A copy that is made sooner may be read back, which would show the forgery.
-    rig.add_donor(192, domain="donor1")
-    wait_until(lambda: copies_on(rig, "donor1") == 0, PATIENCE, what="repair from the forger")
+    replace_donor1_from_the_forger(rig, 192)
     assert ask(program, "fork") == "forked"
     rig.revive("donor1")
     assert ask(program, "read") in ("0", str(-signal.SIGBUS))
@@ -158,10 +167,7 @@ def test_a_donor_that_returns_keeps_its_copies_until_the_ones_filled_from_a_forg
     rig = make_rig(donors=2, donor_mib=128)
     program = writer(rig, 0, "1 1")
     forge_at_donor0(rig)
-    rig.kill("donor1")
-    rig.outlast_grace()
-    rig.add_donor(128, domain="donor1")
-    wait_until(lambda: copies_on(rig, "donor1") == 0, PATIENCE, what="repair from the forger")
+    replace_donor1_from_the_forger(rig, 128)
     rig.revive("donor1")
     rig.wait_for(lambda status: status["committed_bytes"] == 2 * rig.entry(status, "host0")["committed_bytes"]
                  and rig.entry(status, "donor1")["state"] == "up")
