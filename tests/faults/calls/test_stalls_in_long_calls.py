@@ -77,7 +77,7 @@ def test_small_mremaps_end_during_a_large_one(make_rig):
 def test_other_threads_allocate_beside_two_long_mprotects(make_rig):
     """The link needs 2.7 s for each."""
     rig = make_rig(link="250Mbit", cache="192M")
-    assert float(rig.run([sys.executable, "-c", PROTECTORS], limit="128M").stdout) < 2
+    assert float(rig.run([sys.executable, "-c", PROTECTORS], limit="128M").stdout) < 1
 
 
 @pytest.mark.parametrize("before, call", [("write", "protect 1"), (f"write; {FLUSH}", "lock")],
