@@ -13,3 +13,16 @@ If the second names are gone too, running programs go on and can fork. New runs 
 **Cost.** One `stat` for each run, and two for each process.
 
 **Tests.** `test_children_and_new_runs_need_no_restart` and the next one, in `tests/faults/hosts/test_meddled_state.py`.
+
+## What another model then broke
+
+Neither was in a release. Both tests are in the same file.
+
+| Steps | Outcome | Fix |
+|---|---|---|
+| `state-dir` is an operator's link in the socket's folder, and the link is deleted | The daemon made a real folder there, and saved children's page tables, with their keys, where containers could read them | A path that leads through that folder is resolved once, at the start (`StatePlace::find`) |
+| A backup takes the state's place, and has ended runs whose numbers the daemon has yet to give | One new run for each was refused with "File exists" | A new run removes whatever has its number, for one `access` |
+
+Clearing the backup's files away in `mend` would race with a run that has its first name and not yet its second.
+
+The daemon no longer follows such a link if it is pointed elsewhere while it runs. A deleted one must still be made again, since later daemons find the state by it.

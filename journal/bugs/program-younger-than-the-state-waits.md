@@ -54,6 +54,7 @@ Two more kinds of mishap now cost no program its life. Both are tested in `tests
 - A backup that is written into the files has no page table of a younger program, so only the host's file was in the way. That now [has a spare](old-backup-goes-unnoticed.md).
 - A `state-dir` that is a mount of its own has its second names inside, in `.link`. They outlast `rm -r DIR/*` and `cp -a BACKUP/* DIR`, but not a command that takes hidden files too.
   A daemon of 0.7.0 overlooks them. A model went back to that and forward again, and an ended run's terms replaced a living one's. They now have their own bit in `kept_up`.
+  It also moved a state to a new mount at the same path, which left the outer folder's page tables and keys behind for good. A start now removes whichever of the two folders it does not use (`test_a_state_is_moved_to_a_new_mount_at_the_same_path`).
 
 We also tried making the files immutable, and append-only. On tmpfs either flag refused `cp`, `dd` and `rm`, while stores through the daemon's mapping went on.
 But each also refused the daemon's own `fallocate` and `link`, and a later `open` for writing. So the flag would be off for a moment at every `munmap`, no earlier release could take over after a kill, and the manual's advice to remove a state would fail. We did not build it.

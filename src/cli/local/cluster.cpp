@@ -69,8 +69,9 @@ void discard_state(const std::vector<std::string>& words, const fs::path& identi
   const auto place = host::StatePlace::find(
       {.identity_dir = identity_dir, .state_dir = state_dir, .socket = path_after("--socket=", words)});
   if (place && state_dir.parent_path() == runtime_dir && is_our_runtime_dir(runtime_dir)) {
-    fs::remove_all(place->safe);
-    host::SecondNames(place->safe).remove({});
+    const fs::path& own = place->link.empty() ? state_dir : place->safe;  // Not where a user's link leads.
+    fs::remove_all(own);
+    host::SecondNames(own).remove({});
   }
 }
 

@@ -41,6 +41,8 @@ RunFile::RunFile(const fs::path& state_dir, uint64_t number)
 
 Result<RunFile> RunFile::create(const fs::path& state_dir, uint64_t number, const RunRecord& record) {
   RunFile file(state_dir, number);
+  // No living run has that number, but a restored backup may have an ended one that had it.
+  if (access(file.dir_.c_str(), F_OK) == 0) file.remove();
   if (mkdir(file.dir_.c_str(), 0700) == 0)
     file.terms_ = Fd(open((file.dir_ / kTermsName).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   OwedRoom room;

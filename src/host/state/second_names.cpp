@@ -20,6 +20,16 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kInnerName = ".link";
 
+fs::path outer_folder_of(const fs::path& state_dir) {
+  return state_dir.parent_path() / fmt::format(".{}.link", state_dir.filename().string());
+}
+
+bool is_private_folder(const fs::path& path) {
+  struct stat status{};
+  return lstat(path.c_str(), &status) == 0 && S_ISDIR(status.st_mode) && status.st_uid == geteuid() &&
+         (status.st_mode & (S_IRWXG | S_IRWXO)) == 0;
+}
+
 // The host's comes last, since it says which of two states is the later.
 std::vector<fs::path> files_of_state(const fs::path& dir) {
   std::vector<fs::path> names = RunFile::terms_in(dir);
@@ -77,10 +87,8 @@ bool has_what_is_lacking(const SecondNames& names, const Places& places) {
 SecondNames::SecondNames(const fs::path& state_dir) {
   std::error_code out_of_reach;
   state_dir_ = (fs::weakly_canonical(fs::absolute(state_dir), out_of_reach) / "").parent_path();
-  const fs::path parent = state_dir_.parent_path();
-  folder_ = mount_of(state_dir_) == mount_of(parent)
-                ? parent / fmt::format(".{}.link", state_dir_.filename().string())
-                : state_dir_ / kInnerName;
+  const bool is_a_mount = mount_of(state_dir_) != mount_of(state_dir_.parent_path());
+  folder_ = is_a_mount ? state_dir_ / kInnerName : outer_folder_of(state_dir_);
 }
 
 channel::Features SecondNames::feature_of(const fs::path& folder) {
@@ -93,11 +101,7 @@ bool SecondNames::are_of_living_programs(const Places& places) const {
                              [&](const RunFile& file) { return is_of_a_living_run(file, places); });
 }
 
-bool SecondNames::is_ours() const {
-  struct stat status{};
-  return lstat(folder_.c_str(), &status) == 0 && S_ISDIR(status.st_mode) && status.st_uid == geteuid() &&
-         (status.st_mode & (S_IRWXG | S_IRWXO)) == 0;
-}
+bool SecondNames::is_ours() const { return is_private_folder(folder_); }
 
 std::optional<FoundState> SecondNames::state() const {
   return is_ours() ? StateDir::look_into(folder_).value_or(std::nullopt) : std::nullopt;
@@ -154,8 +158,11 @@ Result<> SecondNames::bring_back_to(const fs::path& state_dir) const {
 
 // No record may lie beside the file of another boot's host, so those that are left over go first.
 void SecondNames::match_state() const {
+  // The state may have been moved from a mount of its own, or to one.
   if (std::error_code ignored; folder_ != state_dir_ / kInnerName)
-    fs::remove_all(state_dir_ / kInnerName, ignored);  // The state has been moved from a mount of its own.
+    fs::remove_all(state_dir_ / kInnerName, ignored);
+  else if (is_private_folder(outer_folder_of(state_dir_)))
+    fs::remove_all(outer_folder_of(state_dir_), ignored);
   mkdir(folder_.c_str(), 0700);
   if (is_ours()) {
     if (!are_one_file(folder_ / kHostRecordName, state_dir_ / kHostRecordName)) remove(kHostRecordName);

@@ -26,6 +26,11 @@ bool lies_in(const fs::path& path, const fs::path& folder) {
   return !folder.empty() && std::ranges::mismatch(folder, path).in1 == folder.end();
 }
 
+bool leads_through(const fs::path& path, const fs::path& folder) {
+  return lies_in(resolved(path), folder) ||
+         (path.has_relative_path() && leads_through(path.parent_path(), folder));
+}
+
 fs::path beside(const fs::path& folder, const fs::path& inside) {
   fs::path path = folder;
   for (const fs::path& part : inside.lexically_relative(folder)) path += "-" + part.native();
@@ -117,7 +122,9 @@ Result<StatePlace> StatePlace::find(const Places& places) {
     if (lies_in(path, folder) && !is_operators_link(places, path, beside(folder, path)))
       return place_beside(places, folder, path);
   }
-  return StatePlace{.present = places.state_dir, .safe = places.state_dir};
+  // A link there may be deleted or replaced, so the daemon follows it only once.
+  return StatePlace{.present = places.state_dir,
+                    .safe = leads_through(written, folder) ? resolved(places.state_dir) : places.state_dir};
 }
 
 Result<> StatePlace::settle() const {

@@ -157,6 +157,46 @@ def test_children_and_new_runs_need_no_restart(make_rig, mishap):
     rig.check_takeovers()
 
 
+@pytest.mark.parametrize("below", ["", "state"], ids=["the state", "a folder above it"])
+def test_no_state_is_made_in_the_place_of_an_operators_deleted_link(make_rig, below):
+    rig = make_rig(donors=2, donor_mib=256)
+    link, target = state_in_the_sockets_folder(rig), rig.memory / "target"
+    rig.kill("host0")
+    target.mkdir(0o700)
+    (rig.memory / "host0.state").rename(target / below)
+    link.symlink_to(target)
+    assert start_host(rig, state_dir=link / below) is None
+    forker = start_forker(rig)
+    wait_until(lambda: rig.successor("host0"), PATIENCE)
+    link.unlink()
+    assert ask(forker, "fork") == "forked"
+    newcomer = shell(rig, "newcomer", attach="at-once")
+    assert not os.path.lexists(link)
+    rig.replace_daemon("host0")
+    assert ask(forker, "check") == "[0, 0]"
+    assert ask(newcomer, "/bin/echo served") == "served"
+
+
+def test_a_backups_ended_run_does_not_keep_its_number_from_a_new_one(make_rig):
+    rig = make_rig(donors=2, donor_mib=128)
+    state, backup = rig.memory / "host0.state", rig.memory / "backup"
+    ended = shell(rig, "ended", attach="at-once")
+    [run] = state.glob("run-*")
+    execute(["cp", "--archive", state, backup])
+    rig.reap(ended)
+    wait_until(lambda: not run.exists(), PATIENCE)
+    restart_host(rig)
+    wait_until(lambda: rig.successor("host0"), PATIENCE)
+    shutil.rmtree(state)
+    backup.rename(state)
+    newcomer = shell(rig, "newcomer", limit="6M", attach="at-once")
+    assert list(state.glob("run-*")) == [run]
+    terms = terms_of(rig, "newcomer")
+    restart_host(rig)
+    assert terms_of(rig, "newcomer") == terms
+    assert ask(newcomer, "/bin/echo served") == "served"
+
+
 def test_with_both_names_gone_children_live_and_new_runs_are_refused(make_rig):
     rig = make_rig(donors=2, donor_mib=256)
     forker = start_forker(rig)

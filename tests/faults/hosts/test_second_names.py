@@ -113,6 +113,7 @@ def test_a_state_is_moved_to_a_new_mount_at_the_same_path(rig):
         execute(["cp", "--archive", f"{away}/.", state])
         shutil.rmtree(away)
         assert start_host(rig) is None
+        assert not store.second_name(state).exists()
         check_all(rig, [program])
     finally:
         execute(["umount", "--lazy", state])
