@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "base/result.h"
+#include "channel/growth.h"
 #include "host/state/succession.h"
 
 namespace farfence::host {
