@@ -12,6 +12,7 @@ from runs import ask, next_line, shell, start_host, tell
 from service_manager import ServiceManager
 
 pytestmark = [pytest.mark.guest("6.18", modules=["ext4"]), pytest.mark.at_once]
+alone_or_not = pytest.mark.parametrize("no_successor", [True, False], ids=["alone", "with a successor"])
 
 
 def states_of(pid):
@@ -36,9 +37,10 @@ def is_served(forker):
     return ask(forker, "/bin/echo served") == "served"
 
 
-def test_stuck_processes_hold_up_no_fork_command_or_restart(make_rig):
+@alone_or_not
+def test_stuck_processes_hold_up_no_fork_command_or_restart(make_rig, no_successor):
     mount_disk()
-    rig = make_rig(donors=2, cache="32M")
+    rig = make_rig(donors=2, cache="32M", no_successor=no_successor)
     forker = shell(rig, "forker")
     stuck = [CLIENTS / "stuck", "/mnt/file"]
     bystander, idle, writing = rig.spawn(stuck), rig.start(stuck, limit="1M"), rig.start(stuck, limit="1M")
@@ -57,10 +59,14 @@ def test_stuck_processes_hold_up_no_fork_command_or_restart(make_rig):
         tell(writing, "")
         old = rig.pid("host0")
         wait_until(lambda: is_in(old, "mwriteprotect"))
-        rig.expect_takeover("host0")
+        if not no_successor:
+            rig.expect_takeover("host0")
         os.kill(old, signal.SIGKILL)
         wait_until(lambda: sorted(states_of(old)) == ["D", "Z"])
-        wait_until(lambda: rig.logs()["host0"].count("listens on") == 2, PATIENCE, what="the successor to serve")
+        if no_successor:
+            assert start_host(rig) is None, rig.logs()["host0"].splitlines()[-1]
+        else:
+            wait_until(lambda: rig.logs()["host0"].count("listens on") == 2, PATIENCE, what="the successor to serve")
         assert is_served(forker)
         rig.wait_for(lambda status: {idle.pid, writing.pid} <= {
             each["pid"] for each in rig.entry(status, "host0")["partitions"]})
@@ -93,14 +99,16 @@ def test_a_stuck_program_stops_a_first_start_only_of_its_own_host(make_rig):
     assert ask(program, "") == "right"
 
 
-def test_a_worker_that_is_stuck_with_its_partitions_lock_silences_neither_status_nor_the_watchdog(make_rig):
+@alone_or_not
+def test_a_worker_that_is_stuck_with_its_partitions_lock_silences_neither_status_nor_the_watchdog(make_rig,
+                                                                                                  no_successor):
     mount_disk()
     rig = make_rig(donors=2, cache="64M")
     rig._stop_sampling()  # The guest is too slow for that.
     with ServiceManager(rig.memory / "notify") as manager:
         rig.wrap("host0", manager.prefix)
         rig.kill("host0")
-        assert start_host(rig, no_successor=False) is None
+        assert start_host(rig, no_successor=no_successor) is None
         # With the reservation, few of the child's pages are chosen to leave, if any.
         parent = rig.start([CLIENTS / "stuck", "/mnt/file", "in a child"], name="stuck", reserve="32M")
         assert next_line(parent) == "ready"
