@@ -50,3 +50,12 @@ def test_a_donor_that_falls_behind_gets_fewer_writes_and_is_seldom_gone_around()
                     weak_donors=2, donors_keep=0.15, writes=1000, latency="1ms", settle="60s", lasts="15s", limit="6s")
     assert outcome["mean_single_extents_during"] < 180 and outcome["write_p99_during"] < 0.35, outcome
     assert_at_rest(outcome, outcome["rate_before"])
+
+
+def test_modelled_links_charge_for_each_packet():
+    def pages_written(packet_cost):
+        return upset("overload", hosts=6, donors=6, donors_cores=0, hosts_cores=0, writes=2000, lasts="2s", limit="0s",
+                     packet_cost=packet_cost, slow_link="25Gbit")["pages_written_during"]
+
+    # Six links pass 12,000 packets in that time, and each page takes two.
+    assert pages_written("1ms") <= 6000 < pages_written("10us") / 2

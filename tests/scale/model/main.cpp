@@ -333,6 +333,10 @@ int main(int argc, char** argv) try {
                       "Rebalance for this long before the load begins [0s]");
   scale::add_quantity(app, "--warm-up", options.warm_up, parse_duration, "Under load [300ms]");
   scale::add_quantity(app, "--lasts", upset.lasts, parse_duration, "An overload, or a restart [5s]");
+  scale::add_quantity(app, "--packet-cost", upset.toll.packet, parse_duration,
+                      "For overload: what the weak donors' links then charge for each packet [0s]");
+  scale::add_quantity(app, "--slow-link", upset.toll.bits_per_second, parse_rate, "And for bytes [400Mbit]");
+  app.add_option("--mtu", upset.toll.mtu, "Of those links")->check(CLI::Range(576, 65535));
   scale::add_quantity(app, "--limit", limit, parse_duration, "Stop this long after the change [1h]");
   CLI11_PARSE(app, argc, argv);
 

@@ -43,7 +43,10 @@ void Network::depart(Packet& packet, Instant now) {
     packet.echo = node.gauge.on_request_sent(node.transits[peer], packet.size, now);
   }
   packet.stamp = now - packet.request_took.value_or(Duration{});
-  if (const auto delay = node.link.depart(packet.size, now)) return timeline.schedule(packet, now + *delay);
+  if (const auto delay = node.link.depart(packet.size, now)) {
+    if (const auto through = node.way_out.pass(node.toll, packet.size, now + *delay))
+      return timeline.schedule(packet, *through);
+  }
   ++dropped;
   spare_.push_back(&packet);
 }
@@ -51,7 +54,11 @@ void Network::depart(Packet& packet, Instant now) {
 void Network::advance(Packet& packet, Instant now) {
   Node& node = packet.to->node;
   if (!node.dead) {
-    const auto through = std::exchange(packet.queued, true) ? now : node.link.arrive(packet.size, now, now);
+    std::optional through = now;
+    if (!std::exchange(packet.queued, true)) {
+      through = node.link.arrive(packet.size, now, now);
+      if (through) through = node.way_in.pass(node.toll, packet.size, *through);
+    }
     if (!through || (!packet.through && node.processor.is_full())) {
       ++dropped;
     } else if (*through > now) {

@@ -1,12 +1,13 @@
 // Nodes joined by a switch that never blocks. Each has the link that `farfence up` injects: a latency, and
 // one first-in-first-out queue each way, which drops messages once it is 5 ms long. Pages take time on the
-// link, but their bytes are not carried.
+// link, but their bytes are not carried. A node may be behind a bottleneck besides.
 #pragma once
 
 #include <absl/container/node_hash_map.h>
 
 #include <deque>
 
+#include "model/bottleneck.h"
 #include "model/processor.h"
 #include "net/injected_link.h"
 #include "net/link_gauge.h"
@@ -23,6 +24,9 @@ struct Node {
   uint32_t number;  // From 1.
   Processor processor;
   net::InjectedLink link;
+  Toll toll;
+  Bottleneck way_out;
+  Bottleneck way_in;
   net::LinkGauge gauge;
   // By the other node's number.
   absl::node_hash_map<uint32_t, net::Transits> transits;

@@ -20,6 +20,23 @@ uint64_t bytes_pulled(const World& world) {
   return pages * kPageBytes;
 }
 
+// Requests and replies together.
+nlohmann::ordered_json describe_traffic(const Network& network) {
+  using enum wire::Kind;
+  nlohmann::ordered_json traffic;
+  for (const auto& [name, kind] : {std::pair("writes", write),
+                                   {"reads", read},
+                                   {"trials", trial},
+                                   {"heartbeats", heartbeat},
+                                   {"grants", grant},
+                                   {"syncs", sync},
+                                   {"frees", free}}) {
+    const Volume& volume = network.sent[static_cast<size_t>(kind)];
+    traffic[name] = {{"messages", volume.messages}, {"bytes", volume.bytes}};
+  }
+  return traffic;
+}
+
 }  // namespace
 
 nlohmann::ordered_json recover_from(const std::string& kind, const Upset& upset, const WorldOptions& options,
@@ -32,18 +49,24 @@ nlohmann::ordered_json recover_from(const std::string& kind, const Upset& upset,
   if (kind != "start") {
     world.run_for(kSpell);
     outcome["rate_before"] = rate_over(world, kSpell);
-    if (kind == "overload")
+    if (kind == "overload") {
       world.ration_cores(upset.donors_keep, upset.hosts_keep, upset.weak_donors, upset.stolen);
+      for (size_t index = 0; index < std::min(upset.weak_donors, world.donors.size()); ++index)
+        world.donors[index].node.toll = upset.toll;
+    }
     for (DonorNode& donor : world.donors) donor.node.dead = kind == "restart";
     const uint64_t copies = world.copies_made();
     const uint64_t pulled = bytes_pulled(world);
     const uint64_t granted = world.copies_granted();
     world.paging = {};
     const uint64_t messages = world.network.messages;
+    world.network.sent = {};
     double single = 0;
+    double shunned = 0;
     constexpr int kLooks = 100;
     for (int look = 0; look < kLooks; ++look) {
       world.run_for(upset.lasts / kLooks);
+      shunned += static_cast<double>(world.donors_shunned()) / kLooks;
       for (const HostNode& host : world.hosts)
         single += static_cast<double>(host.fleet.sums().single) / kLooks;
     }
@@ -54,11 +77,16 @@ nlohmann::ordered_json recover_from(const std::string& kind, const Upset& upset,
     outcome["copies_during"] = world.copies_made() - copies;
     outcome["pulled_bytes_during"] = bytes_pulled(world) - pulled;
     outcome["pages_written_during"] = world.paging.pages_written;
+    outcome["pages_read_during"] = world.paging.pages_read;
+    outcome["sent_during"] = describe_traffic(world.network);
+    outcome["miss_p99_during"] = to_seconds(world.paging.faults.quantile(0.99));
+    outcome["mean_donors_shunned_during"] = shunned;
     outcome["write_p99_during"] = to_seconds(world.paging.writes.quantile(0.99));
     outcome["longest_write_during"] = to_seconds(world.paging.writes.longest());
     outcome["donors_shunned_during"] = world.donors_shunned();
     world.ration_cores(1, 1);
     for (DonorNode& donor : world.donors) {
+      donor.node.toll = {};
       if (donor.node.dead) donor.restart();
     }
   }

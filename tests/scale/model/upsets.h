@@ -1,4 +1,4 @@
-// Whether a fleet that is short of processor time comes to rest again.
+// Whether a fleet that is short of processor time, or of packets, comes to rest again.
 #pragma once
 
 #include <nlohmann/json.hpp>
@@ -14,6 +14,7 @@ struct Upset {
   size_t weak_donors = SIZE_MAX;  // The others keep all.
   double hosts_keep = 0.1;
   double stolen = 0;  // From those donors and from all hosts. See Processor.
+  Toll toll;          // On the links of those donors.
 };
 
 // From an "overload", a "start" of all hosts at once, or a "restart" of all donors. It is watched for `limit`
