@@ -14,4 +14,6 @@ add_executable(spread spread.cpp)
 target_link_libraries(spread PRIVATE farfence_base)
 add_executable(snapshotter snapshotter.cpp)
 target_link_libraries(snapshotter PRIVATE farfence_base)
-set_target_properties(fleet_model many_statuses snapshotter spread PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+add_executable(bed_program bed/program.cpp)
+set_target_properties(bed_program fleet_model many_statuses snapshotter spread
+                      PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)

@@ -24,8 +24,8 @@ target_link_libraries(stopwatch PRIVATE fmt::fmt Threads::Threads uring)
 add_executable(tenant tenant.cpp)
 target_link_libraries(tenant PRIVATE Threads::Threads)
 
-add_executable(tunnel tunnel.cpp)
-target_link_libraries(tunnel PRIVATE fmt::fmt)
+add_executable(tunnel tunnel.cpp census.cpp)
+target_link_libraries(tunnel PRIVATE farfence_base nlohmann_json::nlohmann_json absl::flat_hash_map absl::flat_hash_set)
 
 add_library(unsegmented MODULE unsegmented.cpp)
 add_library(spoiled_mapping MODULE spoiled_mapping.cpp)

@@ -1,11 +1,13 @@
-// tunnel DEVICE SEED: carries the packets of a TUN device back into it, as a network of slow machines would.
+// tunnel DEVICE SEED [bed]: carries a TUN device's packets back into it, as a slow network would.
 //
 // Each address has a link, with a queue each way. A line of input sets one, and is answered with "ok":
 //   ADDRESS MBIT_PER_SECOND QUEUE_KIB DELAY_US LONGEST_PAUSE_US STRAY_PERCENT US_FOR_EACH_PACKET
 // A link pauses for a tenth of the time, as a tunnel does that shares its machine's processors.
 // Some of the packets that it sends stray: they come up to two seconds late, and half of them on time as
 // well. At the end of the input it prints how many packets it carried, how many it dropped, and how many
-// strayed.
+// strayed. The line "report" is answered with a line of JSON: what each queue has done, and any census.
+//
+// For the test bed it takes a census, and works in rounds, since a wake-up for each packet would cost a core.
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -20,11 +22,13 @@
 #include <cstring>
 #include <iostream>
 #include <map>
+#include <thread>
 #include <vector>
 
 #include "base/dice.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "census.h"
 
 namespace farfence::faults {
 namespace {
@@ -43,6 +47,19 @@ struct Link {
     Instant free_at{};
     Instant next_pause{};
     int64_t bytes = 0;
+
+    // Since the start.
+    uint64_t packets = 0;
+    uint64_t dropped = 0;
+    Duration busy{};
+    Duration waited{};  // By all its packets together.
+
+    [[nodiscard]] nlohmann::json report(Instant now) const {
+      return {{"packets", packets},
+              {"dropped", dropped},
+              {"busy", to_seconds(busy - std::max(free_at - now, {}))},
+              {"waited", to_seconds(waited)}};
+    }
   };
   std::array<Queue, 2> queues;
 };
@@ -60,7 +77,8 @@ struct Packet {
 
 class Tunnel {
  public:
-  Tunnel(const char* name, uint64_t seed) : dice_(seed) {
+  Tunnel(const char* name, uint64_t seed, bool is_for_bed) : dice_(seed) {
+    if (is_for_bed) census_.emplace();
     ifreq request{};
     request.ifr_flags = IFF_TUN | IFF_NO_PI;
     std::strncpy(request.ifr_name, name, IFNAMSIZ - 1);
@@ -72,22 +90,38 @@ class Tunnel {
     do {
       take_packets();
       pass_packets();
+      if (census_) std::this_thread::sleep_for(kRound);
       const Duration wait = under_way_.empty() ? 100ms : under_way_.begin()->first - clock_now();
       const timespec timeout{0, std::clamp<Duration>(wait, {}, 100ms).count()};
       ppoll(watched.data(), watched.size(), &timeout, nullptr);
-    } while (watched[0].revents == 0 || set_link());
+    } while (watched[0].revents == 0 || obey());
     fmt::print("{} {} {}\n", carried_, dropped_, strayed_);
   }
 
  private:
-  bool set_link() {
-    std::string address;
-    if (!(std::cin >> address)) return false;
+  bool obey() {
+    std::string word;
+    if (!(std::cin >> word)) return false;
+    word == "report" ? report() : set_link(word);
+    return true;
+  }
+
+  void report() const {
+    const Instant now = clock_now();
+    nlohmann::json report{{"carried", carried_}, {"carried_late", carried_late_}};
+    for (const auto& [address, link] : links_) {
+      report["links"][inet_ntoa({address})] = {{"out", link.queues[out].report(now)},
+                                               {"in", link.queues[in].report(now)}};
+    }
+    if (census_) report.update(census_->report());
+    std::cout << report << '\n' << std::flush;
+  }
+
+  void set_link(const std::string& address) {
     Link& link = links_[inet_addr(address.c_str())];
     std::cin >> link.mbit >> link.queue_kib >> link.delay_us >> link.longest_pause_us >> link.stray_percent >>
         link.packet_us;
     std::cout << "ok\n" << std::flush;
-    return true;
   }
 
   void take_packets() {
@@ -95,6 +129,7 @@ class Tunnel {
     for (int left = 64; left > 0; --left) {
       const ssize_t size = read(device_, buffer.data(), buffer.size());
       if (size < 0) return;
+      if (census_) census_->on_sent(Bytes(buffer).first(size));
       enqueue({{buffer.begin(), buffer.begin() + size}}, clock_now());
     }
   }
@@ -105,6 +140,7 @@ class Tunnel {
     const int64_t size = std::ssize(packet.bytes);
     if (queue.bytes + size > (link.queue_kib << 10) + link.mbit * link.delay_us / 8) {
       ++dropped_;
+      ++queue.dropped;
       return;
     }
     queue.bytes += size;
@@ -114,7 +150,11 @@ class Tunnel {
       queue.free_at += pause;
       queue.next_pause = queue.free_at + 9us * dice_.below(link.longest_pause_us);
     }
-    queue.free_at += Duration(8000 * size / link.mbit) + 1us * link.packet_us;
+    const Duration cost = Duration(8000 * size / link.mbit) + 1us * link.packet_us;
+    ++queue.packets;
+    queue.busy += cost;
+    queue.waited += queue.free_at - now;
+    queue.free_at += cost;
     Instant due = queue.free_at + 1us * link.delay_us;
     if (packet.way == out && dice_.chance(link.stray_percent / 100)) {
       ++strayed_;
@@ -136,15 +176,22 @@ class Tunnel {
         enqueue(std::move(packet), passed.key());
       } else if (write(device_, packet.bytes.data(), packet.bytes.size()) > 0) {
         ++carried_;
+        carried_late_ += uint64_t{now - passed.key() > kLate};
+        if (census_) census_->on_delivered(packet.bytes);
       }
     }
   }
+
+  static constexpr Duration kRound = 150us;
+  static constexpr Duration kLate = 2ms;  // For want of a core.
 
   int device_ = open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC);
   Dice dice_;
   std::map<uint32_t, Link> links_;
   std::multimap<Instant, Packet> under_way_;
+  std::optional<Census> census_;
   uint64_t carried_ = 0;
+  uint64_t carried_late_ = 0;
   uint64_t dropped_ = 0;
   uint64_t strayed_ = 0;
 };
@@ -153,6 +200,6 @@ class Tunnel {
 }  // namespace farfence::faults
 
 int main(int count, char** words) {
-  FARFENCE_CHECK(count == 3);
-  farfence::faults::Tunnel(words[1], std::stoull(words[2])).run();
+  FARFENCE_CHECK(count == 3 || count == 4);
+  farfence::faults::Tunnel(words[1], std::stoull(words[2]), count == 4).run();
 }
