@@ -27,6 +27,7 @@ OPTIONS = {
     "services-share": (0.1, "of the donors' outgoing links"),
     "loads": ([1.0, 2.0, 4.0, 8.0], ""), "round-trips-ms": ([0.1, 10.0, 40.0, 60.0, 200.0], ""),
     "sweep-load": (1.0, "of the scenarios that change the links"),
+    "death-load": (8.0, "under which donors die"),
     "settle": (3.0, "seconds from a change until its spell"), "seconds": (7.0, "of a spell"),
     "patience": (20, "seconds to wait for a recovery"),
 }

@@ -4,9 +4,9 @@ import time
 
 from check import has_two_copies
 from limits import NOTICE
-from spell import Spell
+from spell import Spell, ratio
 
-FULL_LOAD, HALF_LOAD = 8, 0.5
+HALF_LOAD = 0.5
 
 
 def measure(fleet):
@@ -37,7 +37,7 @@ def recovery(fleet, usual):
         before, began = fleet.board["visits"][jobs].sum(), time.monotonic()
         time.sleep(1)
         pace = (fleet.board["visits"][jobs].sum() - before) / (time.monotonic() - began)
-        paces.append(round(float(pace) / usual["jobs_visits_per_second"], 2))
+        paces.append(round(float(pace) / max(usual["jobs_visits_per_second"], 1), 2))
     return spell.end() | {"full_rate_after": len(paces) - 3 if recovered else None, "of_usual_pace": paces}
 
 
@@ -48,7 +48,8 @@ def loads(fleet):
     for load in fleet.terms.loads:
         fleet.offer(load)
         figures = measure(fleet)
-        yield f"load {load:g}", figures | {"of_calm_p99": round(figures["miss_p99_ms"] / calm["miss_p99_ms"], 1)}
+        p99 = figures["miss_p99_ms"]
+        yield f"load {load:g}", figures | {"of_calm_p99": p99 and ratio(p99, calm["miss_p99_ms"], 1)}
     fleet.offer(HALF_LOAD)
     yield "the load ends", recovery(fleet, calm)
 
@@ -59,7 +60,7 @@ def death(fleet, victims):
     status = fleet.status_of_all_donors()
     share = sum(fleet.entry(status, name)["committed_bytes"] for name in victims) / status["committed_bytes"]
     pages = share * 2 * len(fleet.kinds) * 256 * fleet.terms.mib
-    warm_up(fleet, FULL_LOAD)
+    warm_up(fleet, fleet.terms.death_load)
     time.sleep(2 * fleet.terms.settle)
     died = time.monotonic()
     fleet.kill(*victims)
@@ -74,7 +75,7 @@ def death(fleet, victims):
 
 
 def donor_death(fleet):
-    """At eight times the load."""
+    """Under --death-load."""
     yield "a donor dies", death(fleet, fleet.donors[-1:])
 
 

@@ -94,7 +94,8 @@ class Spell:
         longest = np.maximum(board["longest"], np.where(since, time.monotonic_ns() - since, 0))
         jobs = self.fleet.kinds != "service"
         return {"miss_p50_ms": quantile_ms(misses, 0.5), "miss_p99_ms": quantile_ms(misses, 0.99),
-                "longest_access": ratio(longest.max(), 1e9), "services_longest": ratio(longest[~jobs].max(), 1e9),
+                "longest_access": ratio(longest.max(), 1e9),
+                "services_longest": ratio(longest[~jobs].max(initial=0), 1e9),
                 "jobs_waiting": ratio(self.done["scan"]["waited"] + self.done["writer"]["waited"],
                                       1e9 * self.seconds * np.count_nonzero(board["gap"][jobs]))}
 
