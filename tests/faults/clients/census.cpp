@@ -108,11 +108,13 @@ Census::Judgement Census::judge(const Message& message) {
     return asks ? judge_write(message, reader.take<PageItem>(header->count)) : Judgement{"acknowledgements"};
   if (header->kind != Kind::read) {
     const std::string_view guessed = guess(message);
-    if (asks && guessed != bookkeeping(header->kind)) ++misjudged_;
+    if (!is_donor(message.from) && guessed != bookkeeping(header->kind)) ++misjudged_;
     return {guessed};
   }
+  const size_t pages = message.joined / kPageBytes;
+  if (!asks && pages == 0) return {"reads_refused"};
   if (is_donor(message.from) && is_donor(message.to))
-    return asks ? Judgement{"pulls"} : Judgement{"pages_pulled", message.joined / kPageBytes};
+    return asks ? Judgement{"pulls"} : Judgement{"pages_pulled", pages};
   if (!asks) return judge_pages(message, reader.take<PageItem>(header->count));
   reader.take<wire::Read>();
   return judge_read(message, reader.take<PageItem>(header->count));
@@ -162,7 +164,6 @@ Census::Judgement Census::judge_read(const Message& message, std::span<const Pag
 
 Census::Judgement Census::judge_pages(const Message& message, std::span<const PageItem> items) {
   const size_t pages = message.joined / kPageBytes;
-  if (pages == 0) return {"reads_refused"};
   size_t spare = 0;
   for (const PageItem& item : items) {
     if (item.status != wire::Status::ok) continue;

@@ -30,6 +30,10 @@ def quantile_ms(counts, share):
         return round(2 ** ((int(np.searchsorted(counts.cumsum(), share * counts.sum())) + 1) / 8) / 1e6, 2)
 
 
+def waits_so_far(board):
+    return np.where(board["waits_since"], time.monotonic_ns() - board["waits_since"], 0)
+
+
 class Spell:
     """Begins when it is made. Only one can be under way."""
 
@@ -43,14 +47,16 @@ class Spell:
     def totals(self):
         fleet = self.fleet
         now = {"seconds": time.monotonic(), "tunnel": fleet.report()}
-        now |= {kind: {field: np.asarray(fleet.board[field])[fleet.kinds == kind].sum(axis=0)
+        board = np.array(fleet.board)
+        board["waited"] += waits_so_far(board)
+        now |= {kind: {field: board[field][fleet.kinds == kind].sum(axis=0)
                        for field in ("visits", "waited", "misses")} for kind in ("service", "scan", "writer")}
         now["machine"] = core_seconds(os.sched_getaffinity(0))
         now["cores"] = {"tunnel": cpu_seconds([fleet.tunnel.pid]),
                         "programs": cpu_seconds(program.pid for program in fleet.programs)}
         for role, pids in self.daemons.items():
             now["cores"][role] = cpu_seconds(pids)
-            now[role] = np.sum(list(thread_times(pids).values()), axis=0)
+            now[role] = {thread: np.array(times) for thread, times in thread_times(pids).items()}
         logs, live = "".join((fleet.dir / f"{host}.log").read_text() for host in fleet.hosts), fleet.live_donors()
         now["verdicts"] = dict(collections.Counter(word for donor, word in VERDICT.findall(logs) if donor in live))
         [device] = json.loads(execute("ip -s -j link show tunnel".split()).stdout)
@@ -89,9 +95,8 @@ class Spell:
                 "of_least_datagrams": ratio(datagrams, fleet.link.least_datagrams(stored + fetched, misses))}
 
     def waits(self):
-        board, misses = self.fleet.board, self.done["service"]["misses"]
-        since = np.array(board["waits_since"])
-        longest = np.maximum(board["longest"], np.where(since, time.monotonic_ns() - since, 0))
+        board, misses = np.array(self.fleet.board), self.done["service"]["misses"]
+        longest = np.maximum(board["longest"], waits_so_far(board))
         jobs = self.fleet.kinds != "service"
         return {"miss_p50_ms": quantile_ms(misses, 0.5), "miss_p99_ms": quantile_ms(misses, 0.99),
                 "longest_access": ratio(longest.max(), 1e9),
@@ -123,9 +128,9 @@ class Spell:
         done, cores = self.done, len(os.sched_getaffinity(0))
         figures = {"cores": cores} | {name: ratio(used, self.seconds)
                                       for name, used in (done["machine"] | done["cores"]).items()}
-        figures |= {"daemons_wait_for_a_core_us": ratio(1e6 * (done["hosts"][1] + done["donors"][1]),
-                                                        done["hosts"][2] + done["donors"][2], 0),
-                    "hosts_wake_ups_per_page": ratio(done["hosts"][2], self.moved, 1),
+        _, queued, turns = sum((done["hosts"] | done["donors"]).values())  # Without the threads that have ended.
+        figures |= {"daemons_wait_for_a_core_us": ratio(1e6 * queued, turns, 0),
+                    "hosts_wake_ups_per_page": ratio(sum(done["hosts"].values())[2], self.moved, 1),
                     "carried_late": ratio(self.tunnel["carried_late"], self.tunnel["carried"], 3) or 0,
                     "unread_by_tunnel": done["unread"]}
         return figures | {"was_a_limit": figures["busy"] + figures["stolen"] > 0.75 * cores or figures["tunnel"] > 0.75
