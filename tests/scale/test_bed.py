@@ -9,10 +9,10 @@ BED = Path(__file__).parent / "bed"
 
 
 def test_the_bed_counts_the_pages_that_programs_move(tmp_path):
-    small = flags(only="loads", hosts=2, donors=3, services=1, pairs=4, loads=8, settle=0.3, seconds=2, patience=1)
+    small = flags(only="loads", hosts=2, donors=3, services=1, pairs=4, loads=8, settle=0.3, seconds=1, patience=1)
     lines = execute([BED / "run.py", *small], timeout=300).stdout
     spells = [json.loads(line) for line in lines.splitlines()]
-    assert [spell["spell"] for spell in spells] == ["load 0.5", "load 8", "the load ends"]
+    assert [spell["spell"] for spell in spells] == ["load 0.5", "load 8", "load 8, held", "the load ends"]
     for way, purpose in ("in", "first_writes"), ("in", "reads"), ("out", "pages_read"), ("out", "acknowledgements"):
         assert any(purpose in spell["purposes"][way] for spell in spells), purpose
     for way in "stored", "fetched":
@@ -20,5 +20,5 @@ def test_the_bed_counts_the_pages_that_programs_move(tmp_path):
     assert not any("other" in spell["purposes"][way] for spell in spells for way in ("in", "out"))
 
     (tmp_path / "lines").write_text(lines)
-    assert "in: first writes" in execute([BED / "table.py", tmp_path / "lines", "--purposes", "load 0.5", "load 8",
-                                          "the load ends"]).stdout
+    tables = execute([BED / "table.py", tmp_path / "lines", "--purposes", *(spell["spell"] for spell in spells)])
+    assert "in: first writes" in tables.stdout

@@ -9,10 +9,10 @@ from spell import Spell, ratio
 HALF_LOAD = 0.5
 
 
-def measure(fleet):
+def measure(fleet, lengths=1):
     time.sleep(fleet.terms.settle)
     spell = Spell(fleet)
-    time.sleep(fleet.terms.seconds)
+    time.sleep(lengths * fleet.terms.seconds)
     return spell.end()
 
 
@@ -42,14 +42,15 @@ def recovery(fleet, usual):
 
 
 def loads(fleet):
-    """Half of what the links pass, then each of --loads, and then half again."""
+    """Half of what the links pass, then each of --loads, and half again. The last is held, as storms take time."""
     begin(fleet, HALF_LOAD)
     yield f"load {HALF_LOAD}", (calm := measure(fleet))
-    for load in fleet.terms.loads:
+    steps = [(f"load {load:g}", load, 1) for load in fleet.terms.loads]
+    for name, load, lengths in *steps, (f"{steps[-1][0]}, held", steps[-1][1], 2):
         fleet.offer(load)
-        figures = measure(fleet)
+        figures = measure(fleet, lengths)
         p99 = figures["miss_p99_ms"]
-        yield f"load {load:g}", figures | {"of_calm_p99": p99 and ratio(p99, calm["miss_p99_ms"], 1)}
+        yield name, figures | {"of_calm_p99": p99 and ratio(p99, calm["miss_p99_ms"], 1)}
     fleet.offer(HALF_LOAD)
     yield "the load ends", recovery(fleet, calm)
 
