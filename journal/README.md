@@ -159,6 +159,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [stalls](stalls.md) | What stalled accesses when a donor failed |
 | [ailing-donors](ailing-donors.md), [late-donors](late-donors.md) | Hosts try donors with test pages, and go around one before judging it |
 | [overload](overload.md) | How overload is told from a fault |
+| [overload-bed](overload-bed.md) | A test bed whose links charge for each packet, and 0.7.0's figures on it |
 | [staying-calm](staying-calm.md) | Why a late donor gets less traffic |
 | [bearable-queues](bearable-queues.md) | A donor's queue is borne for half a second, whatever its round trip has been |
 | [real-work-judges-donors](real-work-judges-donors.md) | Lost writes count against a donor that passes its trials |

@@ -74,6 +74,8 @@ struct Context : PlainContext {
   Drops drops{channel, table, policy, gate};
   KillNotice kill_notice{channel.kill_notice, surroundings};
   RightOfWay right_of_way;
+  // By the last call. It stays until the next, for the process to read.
+  std::optional<Page> fetched;
   int last_thread = 0;  // Whose fault was served under the lock, as a scan's are.
   Instant last_thread_since{};
   FrameUsage usage;

@@ -51,6 +51,7 @@ void Calls::accept() {
   if (call_ || asked == mailbox.answered.load(std::memory_order_relaxed)) return;
   call_ = {.kind = mailbox.call, .number = asked, .pages = mailbox.pages};
   call_->slice.first = call_->pages.first;
+  context_.fetched = call_->kind == Kind::fetch ? std::optional(call_->pages.first) : std::nullopt;
   if (context_.frozen() && call_->kind != Kind::fork_confirm) snapshot_.reset();
   const bool discards =
       call_->kind == Kind::discard || call_->kind == Kind::unpoison || call_->kind == Kind::release;

@@ -393,7 +393,8 @@ Instant Eviction::evict(bool pressed, Instant now) {
 }
 
 bool Eviction::must_stay(Page page) const {
-  return is_in_call(context_.table.state(page)) || context_.right_of_way.covers(page);
+  return is_in_call(context_.table.state(page)) || context_.right_of_way.covers(page) ||
+         context_.fetched == page;
 }
 
 bool Eviction::may_move_more() const {
