@@ -28,6 +28,7 @@
 
 At first `fetch` loaded only as read-ahead does, which gets no overdraft. A model locked as much as a run's `--limit`, and the move then hung or gave `EBUSY`, in 10 of 10 runs. Its first page now gets a frame as a fault does.
 In 2 of 15 runs of that fix's test, the program was then stopped for a lost page. The turn that answered the call also ordered the page out, a thousand times over. It now stays until the next call.
+Such a move goes one page at a time: 64 MiB took 25-27 s on a busy machine, against 6 s in 0.7.0.
 
 **Cost.** [Some processes cannot move closed pages](closed-pages-cannot-always-move.md), and in those, pages that are closed while locked [stay in the cache](inaccessible-pages-stay.md).
 Under a daemon of 0.7.0, a new library's move of closed data gives `EBUSY` before it begins. At first it began, and a model showed that it could then wait for ever for a `fetch`. A move that is under way as the host goes back still waits for a later daemon. Changed pages that arrive in a read-only mapping leave by the slower copy.

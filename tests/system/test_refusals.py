@@ -147,3 +147,11 @@ print(count_refusals(lambda: {request}) > 0, [os.wait()[1] for _ in range(2)])
 def test_a_refusal_gets_no_neighbour_refused(make_cluster, asked):
     program = [sys.executable, "-c", GREEDY_BESIDE_MODEST.format(request=asked)]
     assert make_cluster(donor_size="1G").run(program, commit_limit="480M", attach="at-once").stdout == "True [0, 0]\n"
+
+
+@pytest.mark.known_bug("pending-request-gets-a-neighbour-refused", shows="a neighbour was refused")
+def test_a_request_that_donors_refuse_gets_no_neighbour_refused(make_cluster):
+    program = [sys.executable, "-c", GREEDY_BESIDE_MODEST.format(request="allocate(1760)")]
+    answer = make_cluster(donor_size="512M").run(program, commit_limit="2G", attach="at-once").stdout
+    assert answer.startswith("True")
+    assert answer == "True [0, 0]\n", "a neighbour was refused"

@@ -276,13 +276,13 @@ bool Arena::may_leave_dirty(const Region& region) const {
          !host_.evictor.channel().unprotected.all(false, region.pages);
 }
 
-// The fork holds libc's locks, so this must not wait long for donors.
+// It gives up if donors do not answer, so that the fork can be refused in time.
 void Arena::write_back_closed() {
   if (!reads_closed_pages() || !daemon_serves_closed_pages()) return;
-  bool has_given_up = false;
-  regions_.for_each(kWholeArena, [&](const Region& region) {
-    if (!has_given_up && is_closed(region.usage) && may_leave_dirty(region))
-      has_given_up = !write_back(region.pages, channel::Call::flush_briefly);
+  std::ignore = regions_.any_of(kWholeArena, [&](const Region& region) {
+    if (!is_closed(region.usage) || !may_leave_dirty(region)) return false;
+    const LongCall whole(*this, {region.pages});
+    return !write_back(region.pages, channel::Call::flush_briefly);
   });
 }
 

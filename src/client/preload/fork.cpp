@@ -246,7 +246,6 @@ long clone_with_arena(Attachment& attachment, const Arguments& arguments) {
 // On a local stack, and so with its own copy of the arguments.
 [[gnu::noinline]] long fork_once(Attachment& attachment, Arguments arguments, channel::Call begin,
                                  Birth& birth) {
-  attachment.arena.write_back_closed();
   const std::optional<uint64_t> ticket = freeze(attachment, arguments, begin);
   if (!ticket) return -ENOMEM;
   if (*ticket == 0) return give_up();
@@ -288,7 +287,10 @@ bool await_repairs(Attachment& attachment) {
   for (auto look = channel::Call::fork_look;; look = channel::Call::fork_look_again) {
     std::unique_lock lock(attachment.host.mutex);
     if (attachment.host.call(look) != FARFENCE_OK) return false;
-    if (attachment.host.evictor.channel().mailbox.value == 0) return true;
+    if (attachment.host.evictor.channel().mailbox.value == 0) {
+      attachment.arena.write_back_closed();  // Before libc takes its locks, since it goes at the link's pace.
+      return true;
+    }
     lock.unlock();
     sys(SYS_nanosleep, &kBetweenLooks, nullptr);
   }

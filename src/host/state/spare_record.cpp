@@ -40,6 +40,12 @@ wire::Version latest_version_in(const fs::path& folder) {
   return latest;
 }
 
+void trust_no_witness(HostRecord& record) {
+  record.informed_at = Instant(1ns);
+  for (DonorRecord& donor : std::span(record.donors).first(std::min<size_t>(record.donor_count, kMaxDonors)))
+    donor.witness = 0;
+}
+
 void await_end_of_writes(const Fd& file) {
   const auto last_change = [&] {
     struct stat status{};
@@ -79,8 +85,7 @@ Result<> SpareRecord::write_back(const fs::path& state_dir) {
   const Mapping image = image_of(spare_of(state_dir));
   HostRecord& spare = *image.as<HostRecord>();
   skip_numbers_in_doubt(spare);
-  spare.informed_at = Instant(1ns);
-  for (DonorRecord& donor : spare.donors) donor.witness = 0;
+  trust_no_witness(spare);
   const fs::path path = SecondNames(state_dir).folder() / kHostRecordName;
   const Fd file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
   await_end_of_writes(file);
@@ -139,8 +144,14 @@ bool SpareRecord::has_saved_donors() const {
 
 bool SpareRecord::sees_a_backup() {
   if (record_.boot.id != boot_.id) return true;
+  needs_ |= record_.needs;
   if (record_.edition == edition_) return false;
   if (!saved_.empty() && !has_saved_donors() && access(spare_of(state_dir_).c_str(), F_OK) == 0) return true;
+  trust_no_witness(record_);
+  record_.needs |= needs_;
+  record_.kept_up = kept_up_;
+  record_.release = release_;
+  record_.socket = socket_;
   record_.boot = boot_;
   record_.custody = custody_;
   record_.edition = edition_;

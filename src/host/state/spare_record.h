@@ -39,6 +39,10 @@ class SpareRecord {
 
   std::filesystem::path state_dir_;
   HostRecord& record_;
+  channel::Features needs_ = record_.needs;
+  channel::Features kept_up_ = record_.kept_up;
+  channel::Release release_ = record_.release;
+  SocketPath socket_ = record_.socket;
   Boot boot_ = record_.boot;
   Custody custody_ = record_.custody;
   uint64_t edition_ = record_.edition;

@@ -10,7 +10,7 @@ import pytest
 
 import store
 from calls.test_forks import next_step, start_parent
-from fleets import fullest
+from fleets import fullest, holds_within
 from local_cluster import process_state, wait_until
 
 PTRACE_DETACH, PTRACE_SYSCALL, PTRACE_GETEVENTMSG, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 24, 0x4201, 0x4206, 0x4207
@@ -87,8 +87,8 @@ def test_a_drain_ends(make_rig):
     assert next_step(parent) == "right"
 
 
-@pytest.mark.parametrize("donors, mib, outcome", [(4, 256, "right"), (2, 32, "wrong")], ids=["repair", "no repair"])
-def test_only_the_child_waits_for_the_repair_if_a_donor_dies_with_the_host_daemon(make_rig, donors, mib, outcome):
+@pytest.mark.parametrize("donors, mib", [(4, 256), (2, 32)], ids=["repair", "no repair"])
+def test_only_the_child_waits_for_the_repair_if_a_donor_dies_with_the_host_daemon(make_rig, donors, mib):
     """Other threads' writes wait as long as the parent does. The child must not run on one copy."""
     rig = make_rig(donors=donors)
     parent = start_parent(rig, mib)
@@ -99,10 +99,13 @@ def test_only_the_child_waits_for_the_repair_if_a_donor_dies_with_the_host_daemo
         rig.start_node("host0")
     assert parent.stdout.readline() == "forked\n"
     child = int(Path(f"/proc/{parent.pid}/task/{parent.pid}/children").read_text())
-    if outcome == "right":
-        assert process_state(child) and "pipe_read" not in Path(f"/proc/{child}/wchan").read_text()
-    else:
-        wait_until(lambda: not process_state(child), 60)
+
+    def has_run_or_ended():
+        return not process_state(child) or "pipe_read" in Path(f"/proc/{child}/wchan").read_text()
+
+    assert not has_run_or_ended()
+    if donors == 2:
+        assert not holds_within(12, has_run_or_ended)  # A repair counts as hopeless after 4 s.
         rig.start_node(donor)
     rig.heal()
-    assert next_step(parent) == outcome
+    assert next_step(parent) == "right"

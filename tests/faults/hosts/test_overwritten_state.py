@@ -71,6 +71,38 @@ def test_an_earlier_daemons_backup_does_not_get_into_the_spare(make_rig):
     assert ask(program, "check") == RIGHT
 
 
+def test_a_backup_sets_no_version_back_before_a_new_daemon_has_given_one(make_rig):
+    rig = make_rig(donors=2, donor_mib=128)
+    program = writer(rig, 0, "1 1", "check")
+    record = state_of(rig) / "host"
+    backup = record.read_bytes()
+    assert [ask(program, line) for line in ("2 1", "3 1", "check", "check")] == [RIGHT] * 4
+    rig.await_health()
+    rig.await_heartbeat("host0", "donor0")
+    restart_host(rig)
+    rig.await_health()
+    with open(record, "r+b") as file:
+        file.write(backup)
+    assert [ask(program, line) for line in ("4 1", "check")] == [RIGHT] * 2
+
+
+def test_a_backup_does_not_bring_back_an_earlier_socket(make_rig):
+    rig = make_rig(donors=2, donor_mib=128)
+    record = state_of(rig) / "host"
+    rig.kill("host0")
+    assert start_host(rig, socket=rig.dir / "earlier.sock") is None
+    rig.await_health()
+    backup = record.read_bytes()
+    rig.kill("host0")
+    assert start_host(rig, socket=rig.socket()) is None
+    program = writer(rig, 0, "1 1")
+    with open(record, "r+b") as file:
+        file.write(backup)
+    rig.await_heartbeat("host0", "donor0")
+    restart_host(rig)
+    assert ask(program, "check") == RIGHT
+
+
 def test_the_spare_comes_back_for_a_run_of_small_processes(make_rig):
     rig = make_rig(donors=2, donor_mib=128)
     script = shell(rig, "script", attach="late")

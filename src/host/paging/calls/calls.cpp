@@ -435,8 +435,8 @@ Calls::Verdict Calls::await_copies(Call& call, Instant now) {
     repair_wait_->wait_as_child();
   }
   if (context_.table.lost() > call.lost_before) return Refusal::replicas;
-  // It was granted with two copies. If no repair can be had, it goes on with one, as its parent does.
-  return repair_wait_->step(now) ? Verdict(Refusal::none) : std::nullopt;
+  // It was granted with two copies, and a refusal would kill it. So it waits, however long a repair takes.
+  return repair_wait_->step(now) == Refusal::none ? Verdict(Refusal::none) : std::nullopt;
 }
 
 // A daemon that is stopping leaves the call to the next.
