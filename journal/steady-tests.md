@@ -45,7 +45,8 @@ It passed 100 repeats with 89 pauses of 120 ms.
 One lead was not followed: the guard on young curves needs the service to have been taken over, so a tick that comes between the jobs' takeover and the service's lacks it.
 
 **`test_a_donor_misses_a_hosts_moves_and_reboots`,** which was on no list, failed 2 of 4 times in its longest case. In the one log that we have, the first reboot was killed before any donor had heard it.
-The next boot then moved, so none at the old address showed that the first had ended, and status could not say so. The test now waits until the donors have answered each boot.
+The next boot then moved, so none at the old address showed that the first had ended, and status could not say so. The test now waits until the donors have answered each boot, and passed 20 runs of 20.
+By reading, a donor can also forget that witness, if it has been silent for 10 s before the move.
 
 ## The rig
 

@@ -401,6 +401,9 @@ def test_a_donor_misses_a_hosts_moves_and_reboots(rig, steps, problem):
             doomed.kill()
             shutil.rmtree(rig.state("host0"))
             assert start_host(rig) is None
+            # A boot that donors have not heard tells them nothing of the last one's end.
+            rig.wait_for(lambda status: [view["state"] for host in status["hosts"]
+                                         for view in host.get("donors", [])].count("up") == 2)
     rig.start_node("donor2")
     wait_until(lambda: listen in str(rig.node("donor2").get("hosts")), what="donor2 to let host0 in")
     assert f"host0@{identity}" in rig.problem(problem)
