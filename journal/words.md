@@ -67,6 +67,6 @@ The source and older entries still use them. Paths start from `src`.
 | Want | A request for room | `wire/wanted.h` |
 | Watch | To send a donor frequent heartbeats | `host/fleet/donor_watch.h` |
 | Window | The limit on a host's pages in flight to one donor | `host/link/donor_window.h` |
-| Witness | A donor that has run since the host last had the whole list | `host/fleet/blind_spell.h` |
+| Witness | A donor that has been in touch since the host last had the whole list | `host/fleet/blind_spell.h` |
 
 Four that the rule does not count went too: *tenancy* (a copy's reference to its body), *crowd* (many threads that miss at once), *overdraft* (a use of headroom) and the *injected* link (the simulated one).

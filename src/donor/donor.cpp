@@ -195,6 +195,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
     return Status::malformed;
   }
 
+  in_touch_.note(exchange.now);
   wire::DonorInfo info = describe_self(exchange.now);
   info.drains = directory_.drains();  // Before the listing, which then shows them all.
   const Directory::Listing listing =
@@ -236,7 +237,7 @@ wire::DonorInfo Donor::describe_self(Instant now) {
                        .draining = store_.draining() ? 1U : 0U,
                        .busy = busy_ ? 1U : 0U,
                        .clock = now,
-                       .uptime = progress_.listened_for(now),
+                       .uptime = now - in_touch_.since(),
                        .date = config_.date(),
                        .ended_extents = ended_extents_,
                        .keeps_room_for_domain = config_.keeps_room_for_domain ? 1U : 0U};
@@ -410,6 +411,7 @@ void Donor::on_reply(Address from, Bytes message, Instant now) {
   if (header->kind == Kind::offer) rescuer_.on_offer_answered(from, reader, now);
   if (header->kind == Kind::heartbeat && header->status == Status::ok) {
     if (const auto* info = reader.take<wire::DonorInfo>()) {
+      in_touch_.note(now);
       const auto addresses = reader.take<Address>(header->count);
       if (directory_.had_another_store(from, info->identity)) demand_.note_loss_of_store(now);
       directory_.on_reply(from, *info, addresses, reader.take<wire::DonorRow>(addresses.size()), now);

@@ -136,6 +136,7 @@ class Donor {
   Frees frees_{store_};
   Sightings sightings_;
   Listening listening_;
+  Listening in_touch_;  // With any node, by heartbeats. During a break, a donor can come and go unseen.
   RefusedHosts refused_hosts_;
   RefusedHosts refused_donors_;
   Demand demand_;

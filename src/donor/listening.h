@@ -6,11 +6,11 @@
 
 namespace farfence::donor {
 
-// For how long a donor has run without a break. What it did not hear while it was stopped or paused is nobody
-// else's silence. Safe for any thread.
+// For how long a donor has run, or has heard others, without a break. What it did not hear during one is
+// nobody else's silence. Safe for any thread.
 class Listening {
  public:
-  // Call it several times a second.
+  // Call it at each sign that there is no break.
   void note(Instant now) {
     const std::lock_guard lock(mutex_);
     if (now >= until_) since_ = now;
@@ -20,6 +20,12 @@ class Listening {
   [[nodiscard]] Duration length(Instant now) const {
     const std::lock_guard lock(mutex_);
     return since_ < now && now < until_ ? now - since_ : Duration();
+  }
+
+  // When the last break ended, even if another has begun.
+  [[nodiscard]] Instant since() const {
+    const std::lock_guard lock(mutex_);
+    return since_;
   }
 
  private:

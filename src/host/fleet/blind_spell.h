@@ -14,7 +14,8 @@ namespace farfence::host {
 // Donors know of each other only while they run. If every one has started since the host last had the whole
 // list, a donor may have joined, taken the last copies and stopped, with nobody left to tell. No clock can
 // rule that out, since a paused machine's stop with it. So the list must come from a *witness*: a donor that
-// has run without a break since the host had the list from another witness, or had nothing to lose.
+// has been in touch without a break since the host had the list from another witness, or had nothing to lose.
+// A donor that notices a break, such as a pause or a cut, reports it as a new start.
 class BlindSpell {
  public:
   explicit BlindSpell(HostRecord& record) : record_(record) {}
@@ -24,6 +25,8 @@ class BlindSpell {
            std::ranges::none_of(std::span(record_.donors).first(record_.donor_count),
                                 [](const DonorRecord& donor) { return !donor.gone && donor.witness != 0; });
   }
+
+  [[nodiscard]] bool is_witness(DonorIndex donor) const { return record_.donors[donor].witness != 0; }
 
   // Whether that donor's list would make witnesses of others.
   [[nodiscard]] bool wants_list_of(DonorIndex donor) const { return is_witness(donor) && has_newcomers(); }
@@ -47,6 +50,10 @@ class BlindSpell {
   void on_list(DonorIndex donor, uint64_t request) {
     if (is_witness(donor)) admit_those_heard_before(request);
   }
+
+  // That donor is down while a witness is heard, so the fault is not this host's. It may notice no break
+  // itself, if others are cut off with it.
+  void on_absence(DonorIndex donor) { record_.donors[donor].witness = 0; }
 
   // Once every extent has two copies, no other holder matters. Partitions need a while to notice that one has
   // not, and a pause gives them none.
@@ -79,7 +86,6 @@ class BlindSpell {
   }
 
   [[nodiscard]] bool has_nothing_to_lose() const { return record_.informed_at.load() == Instant(); }
-  [[nodiscard]] bool is_witness(DonorIndex donor) const { return record_.donors[donor].witness != 0; }
   [[nodiscard]] bool has_newcomers() const {
     return std::ranges::any_of(newcomers_,
                                [&](const auto& entry) { return !record_.donors[entry.first].gone; });

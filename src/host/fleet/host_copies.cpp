@@ -148,7 +148,12 @@ void HostCopies::reset(DonorIndex donor) {
 
 void HostCopies::tick(bool all_safe, Instant now) {
   blind_spell_.on_tick(all_safe, now);
+  bool hears_witness = false;
+  for (size_t donor = 0; donor < registers_.size(); ++donor)
+    hears_witness |= state_.view[donor].up() && blind_spell_.is_witness(static_cast<DonorIndex>(donor));
   for (size_t donor = 0; donor < registers_.size(); ++donor) {
+    if (hears_witness && state_.view[donor].health == Health::down)
+      blind_spell_.on_absence(static_cast<DonorIndex>(donor));
     consult_witness(static_cast<DonorIndex>(donor));
     settle_partings(static_cast<DonorIndex>(donor));
   }

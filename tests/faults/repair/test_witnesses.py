@@ -3,54 +3,67 @@
 import pytest
 
 from history import Kind
-from local_cluster import wait_until
+from local_cluster import MiB, flags, wait_until
 from record import PATIENCE
 from repair.test_rescue import await_rescue, destroy
-from repair.test_rescue_with_few_seeds import TwoSeeds
+from rig import Rig
 
+ABSENT = ["donor2", "donor3"]
+RESCUER = "donor4"
 LOST = "SIGBUS for a page that a donor holds"
-OPEN = pytest.mark.known_bug("unknown-holder-between-heartbeats", shows=LOST)
 
 
-def await_down_for_host(rig, donors):
+class UnseededRescuer(Rig):
+    def _fleet_flags(self):
+        seeds = [self.address(donor) for donor in self.donors if donor != RESCUER]
+        return flags(config="/dev/null", key_file=self.dir / "key", seeds=seeds)
+
+
+def pause_them(rig):
+    for name in "host0", *ABSENT:
+        rig.pause(name)
+
+
+def cut_each_off(rig):
+    rig.pause("host0")
+    rig.cut(ABSENT, [*rig.others(), RESCUER])
+
+
+def cut_them_off_together(rig):
+    rig.pause("host0")
+    rig.cut(ABSENT, [*rig.others(*ABSENT), RESCUER])
+
+
+def cut_them_off_together_as_the_host_looks_on(rig):
     def are_down(status):
         view = rig.entry(status, "host0").get("donors", [])
-        return set(donors) <= {donor["name"] for donor in view if donor["state"] == "down"}
+        return set(ABSENT) <= {donor["name"] for donor in view if donor["state"] == "down"}
 
+    rig.cut(ABSENT, [*rig.others(*ABSENT), RESCUER])
     rig.wait_for(are_down)
+    rig.pause("host0")
 
 
-@pytest.mark.parametrize("count, paused, host_sees_it", [
-    pytest.param(1, True, False, id="one is paused", marks=OPEN),
-    pytest.param(1, False, False, id="one is cut off", marks=OPEN),
-    pytest.param(2, False, True, id="two are cut off as the host looks on", marks=OPEN),
-    pytest.param(2, False, False, id="two are cut off while the host is paused", marks=OPEN)])
-def test_donors_that_missed_the_last_holder_prove_no_loss(own_network, make_cluster, count, paused, host_sees_it):
-    rig = make_cluster(TwoSeeds, donors=2)
-    recorder = rig.clean_recorder(size=48 << 20)
-    # They are too small to take all of donor0's copies, and in its domain, so that donor1 keeps every page.
-    absent = [rig.add_donor(mib=16, domain="donor0") for _ in range(count)]
+@pytest.mark.parametrize("put_out_of_touch", [
+    pause_them, cut_each_off, cut_them_off_together_as_the_host_looks_on,
+    pytest.param(cut_them_off_together, marks=pytest.mark.known_bug("unknown-holder-between-heartbeats", shows=LOST))])
+def test_donors_that_missed_the_last_holder_prove_no_loss(own_network, make_cluster, put_out_of_touch):
+    rig = make_cluster(UnseededRescuer, donors=2)
+    recorder = rig.clean_recorder(size=48 * MiB)
+    for _ in ABSENT:  # Too small for all of donor0's copies, and in its domain, so that donor1 keeps every page.
+        rig.add_donor(mib=16, domain="donor0")
     rig.await_health()
-    rescuer = f"donor{len(rig.donors)}"
-
-    if not host_sees_it:
-        rig.pause("host0")
-    if paused:
-        rig.pause(*absent)
-    else:
-        rig.cut(absent, [*rig.others(*absent), rescuer])
-    if host_sees_it:
-        await_down_for_host(rig, absent)
-        rig.pause("host0")
-
+    rig.await_members()
+    put_out_of_touch(rig)
     rig.add_donor()
     destroy(rig, "donor0")
     await_rescue(rig)
-    rig.kill(rescuer, "donor1")
+    rig.kill(RESCUER, "donor1")
     rig.start_node("donor0")
     rig.start_node("donor1", empty=True)
-    if paused:
-        rig.resume(*absent)
+    if put_out_of_touch is pause_them:
+        for donor in ABSENT:
+            rig.resume(donor)
     else:
         rig.heal()
     rig.resume("host0")
@@ -65,5 +78,5 @@ def test_donors_that_missed_the_last_holder_prove_no_loss(own_network, make_clus
     wait_until(lambda: has_bus_error() or is_waiting(), PATIENCE, what="the access to fail or wait")
     rig.outlast_grace()
     assert not has_bus_error(), LOST
-    rig.start_node(rescuer)
+    rig.start_node(RESCUER)
     rig.verify()
