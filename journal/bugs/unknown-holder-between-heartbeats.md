@@ -14,7 +14,7 @@ The donors were on loopback, a pause was `SIGSTOP`, and a loss of power was a ki
 **Cost.** If pages are lost while no witness is left, accesses wait for `farfence forget --force unknown-donors`. That now also follows a pause or a cut of all donors for 3 s, until every extent has had two copies for 10 s.
 A lone survivor can lose its standing too: if no host runs, or if it has no copies, and so hears its host only every 6 s. Each heartbeat takes one more lock.
 
-**What is left.** The witness hears somebody all along, but not the last holder, and the host does not see it down. The test shows that with two donors that are cut off together while the host is paused.
+**What is left.** The witness hears somebody all along, but not the last holder, and the host does not see it down. The test shows that with two donors that are cut off together while the host is paused. The loss also showed when the host was paused after they fell silent, but within the 3 s before they count as down.
 By reading, it also happens if the host is cut off with the witness, if only the way between the witness and the last holder is cut, or if the last holder comes, fills and goes within a break of under 3 s.
 A donor that is paused with its clock, or is of an earlier release, reports no break, so only the second rule covers it.
 

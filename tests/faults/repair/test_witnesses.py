@@ -35,12 +35,11 @@ def cut_them_off_together(rig):
 
 
 def cut_them_off_together_as_the_host_looks_on(rig):
-    def are_down(status):
-        view = rig.entry(status, "host0").get("donors", [])
-        return set(ABSENT) <= {donor["name"] for donor in view if donor["state"] == "down"}
+    def are_down():  # Status says so already of a donor that is only silent.
+        return all(f"donor {donor} is down" in rig.logs()["host0"] for donor in ABSENT)
 
     rig.cut(ABSENT, [*rig.others(*ABSENT), RESCUER])
-    rig.wait_for(are_down)
+    wait_until(are_down, PATIENCE, what="the host to take them for down")
     rig.pause("host0")
 
 
