@@ -227,7 +227,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [tests-attach-late](tests-attach-late.md) | The rigs attach late, as users do |
 | [stock-kernels](stock-kernels.md) | Debian 13's kernel, in a guest |
 | [half-speed](half-speed.md), [starved-machines](starved-machines.md) | Fault tests on slow and crowded machines |
-| [strict-again](strict-again.md), [second-reading](second-reading.md), [second-reading-0.6](second-reading-0.6.md), [second-reading-room](second-reading-room.md), [changed-tests](changed-tests.md) | Tests that had been loosened, and what that hid |
+| [strict-again](strict-again.md), [second-reading](second-reading.md), [second-reading-0.6](second-reading-0.6.md), [second-reading-room](second-reading-room.md), [changed-tests](changed-tests.md), [steady-tests](steady-tests.md) | Tests that had been loosened, and what that hid |
 | [leads-on-long-calls](leads-on-long-calls.md) | Suspected stalls in calls and eviction, and what trials showed |
 | [promises-of-0.6.1](promises-of-0.6.1.md) | Where the manual promised too little or contradicted itself, and how each case stands |
 | [fault-check](fault-check.md), [final-check](final-check.md), [promise-check-0.4](promise-check-0.4.md), [promises-after-0.6.1](promises-after-0.6.1.md), [promises-of-0.7.0](promises-of-0.7.0.md) | Independent checks of the promises |

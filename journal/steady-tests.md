@@ -51,7 +51,8 @@ By reading, a donor can also forget that witness, if it has been silent for 10 s
 ## The rig
 
 In status, a node that was too slow has no partitions and no copies. So a wait for a run's end could pass early, a bound on memory could hold of nothing, and other readings could raise.
-`partitions` now waits for a host's answer, `counter` for each donor that runs and is not paused, and about 40 readings of one node use `report_of`. About 35 that index a whole status are unchanged.
+`partitions` now waits for a host's answer, and about 40 readings of one node use `report_of`. About 35 that index a whole status are unchanged.
+So is `counter`: a donor that is not admitted never answers, so waiting for all that run failed a sound test.
 
 `Rig.close` now ends the daemons even if a sampler has failed. `tests/faults/test_rig.py` has a test for each of the two.
 

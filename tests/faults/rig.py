@@ -329,10 +329,8 @@ class Rig(Cluster):
         return next((node for node in status["hosts"] + status["donors"] if node["address"] == self.address(name)), {})
 
     def counter(self, name):
-        """The sum of a counter over the donors that run, and are not paused."""
-        awake = set(self.donors) & set(self.alive()) - self._paused
-        status = self.wait_for(lambda status: all(has_answered(self.entry(status, donor)) for donor in awake))
-        return sum(donor["counters"][name] for donor in status["donors"] if has_answered(donor))
+        """The sum of a counter over the donors that answer."""
+        return sum(donor["counters"][name] for donor in self.status()["donors"] if has_answered(donor))
 
     def wait_for(self, condition, timeout=PATIENCE):
         return super().wait_for(condition, timeout)

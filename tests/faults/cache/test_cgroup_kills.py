@@ -181,6 +181,7 @@ def test_the_ballast_that_makes_that_rare_gives_way_to_low_limits(rig, limits, h
 
 
 @pytest.mark.guest("6.12")
+@pytest.mark.timed  # On a share of the cores, its emulated machine does not end in time.
 def test_a_program_beside_cached_files_that_cannot_be_reclaimed(make_rig):
     rig = make_rig(donors=2, cache="128M", unbacked=True, polling_cores=0)
     Path("/sys/fs/cgroup/cgroup.subtree_control").write_text("+memory")

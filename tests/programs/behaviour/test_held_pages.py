@@ -9,7 +9,7 @@ import sys
 
 import pytest
 
-from local_cluster import BUILD, execute
+from local_cluster import BUILD, evictors_of, execute, wait_until
 from machines import KCMP, faking
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
@@ -129,6 +129,8 @@ start, others_start = (ctypes.addressof(ctypes.c_char.from_buffer(block)) for bl
 def press():
     while True:
         ctypes.memset(others_start, 1, len(other))
+print("ready", flush=True)
+input()
 threading.Thread(target=press, daemon=True).start()
 pipes = [os.pipe() for _ in range(5)]
 for reader, _ in pipes:
@@ -151,9 +153,16 @@ os._exit(0)
 
 @pytest.mark.known_bug("page-in-a-thousand-pipes-hangs", shows="the sender hung", depends_on_timing=True)
 def test_in_a_thousand_places_just_as_it_leaves(cluster):
-    result = execute([*cluster.prefix(limit="8M", attach="at-once"), sys.executable, "-c", BROADCASTER], check=False)
-    assert result.returncode != -signal.SIGALRM, "the sender hung"
-    assert (result.returncode, result.stderr) == (0, "")
+    """A tracer makes that moment last, by holding up each test for holders."""
+    program = cluster.start([sys.executable, "-c", BROADCASTER], limit="8M", attach="at-once")
+    assert program.stdout.readline() == "ready\n"
+    evictor = evictors_of(program.pid)[0]
+    tracer = cluster.spawn(["strace", "-qq", "-o/dev/null", "-etrace=mbind", "-einject=mbind:delay_enter=30ms",
+                            "-p", evictor.name])
+    wait_until(lambda: f"TracerPid:\t{tracer.pid}" in (evictor / "status").read_text(), what="the tracer")
+    print(file=program.stdin, flush=True)
+    assert program.wait(60) != -signal.SIGALRM, "the sender hung"
+    assert program.returncode == 0
 
 
 # Puts pages that it has only read into a pipe, writes other memory, changes them, and prints what the pipe has.

@@ -161,7 +161,8 @@ Json why_blocked(const PartitionReport& report, std::span<const DonorReport> don
   if (report.pages_in_doubt && unknown_donors) {
     return fmt::format(
         "reads of some pages wait for a donor that may have joined while this host was out of touch, since "
-        "all others have restarted; start it, or if there is none, run `farfence forget --force {}`",
+        "all others have restarted or were out of touch; start it, or if there is none, run "
+        "`farfence forget --force {}`",
         admin::kUnknownDonors);
   }
   if (report.reads_blocked) return "no donor that holds them can be reached, so reads of some pages wait";
