@@ -105,7 +105,7 @@ enum class Call : uint32_t {
   // As fork_begin, for a fork that holds writes and so cannot wait for repair. One clone of each extent will
   // do.
   fork_resume,
-  await_copies,  // By such a fork's child, before it runs. It is refused if the copies cannot be made up.
+  await_copies,  // By such a fork's child, before it runs. It is refused if pages are lost meanwhile.
   // Before a move: gives children of fork their own copies of the range's dirty pages, so that those can be
   // examined. The answer's value is 1 if some could not be given one.
   unshare,

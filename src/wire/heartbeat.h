@@ -81,7 +81,7 @@ struct DonorInfo {
   uint64_t callers_rescues = 0;  // Taken or found in the store since the donor started. It never falls.
   uint64_t others_extents = 0;   // The sum of what the other hosts' heartbeats last said.
   Instant clock;                 // The donor's own.
-  Duration uptime{};             // Its list of donors goes back no further.
+  Duration uptime{};             // Since its start, or its last break. Its list is whole no further back.
   Duration date{};
   uint64_t ended_extents = 0;          // The part of what is committed that hosts' ended boots have.
   Losses losses;                       // Of the caller's copies.
