@@ -12,6 +12,7 @@ Writing to the child's page through `/proc/PID/mem` would copy it too, but could
 **Cost.** The first `fork` after changed pages were closed waits for their write-back, as the `mprotect` did in 0.6.1. A child's first closing of inherited pages waits likewise.
 At first the `fork` waited without limit, with libc's locks held, which a model showed beside a dead donor. It now leaves the rest to the child once a step has taken a second (`test_a_fork_with_closed_pages_is_refused_while_no_write_can_leave`).
 Another model capped the paging rate, and other threads' `malloc` waited for 18 s. The write-back now comes before libc takes its locks (`test_other_threads_allocate_while_closed_pages_leave_for_a_fork`).
-So pages that another thread or a handler of `pthread_atfork` closes after that can still be shared, as in 0.7.0.
+A call on the closed mapping itself waits with the fork, as beside any long call: 11.5 s for 64 MiB at 40 Mbit/s, and 0.35 s with no cap.
+Pages that another thread or a handler of `pthread_atfork` closes after that can still be shared, as in 0.7.0.
 
 **Test.** `test_they_move_beside_a_child` in `tests/programs/behaviour/test_closed_pages.py`.

@@ -8,7 +8,7 @@ Reading showed two ways, and both fail when staged: kill the daemon in mid-fork,
 **Cause.** The next daemon judged the [resumed fork](../resumed-forks.md) as a new one, and refused it after 4 s without donors. The child exists by then, so a refusal kills it. With one copy in reach it got its snapshot, and was killed when the repair did not come.
 
 **Fix.** A resumed fork waits for donors as long as a read would. Its child waits for its second copies without limit.
-At first we let that child go on with one copy, as its parent does. But an existing test demands that it does not, and took its death for the proof. That test now demands that it neither runs nor dies until a donor is back, and then reads right.
+At first we let that child go on with one copy, as its parent does. But an existing test demands that it does not, and took its death for the proof. That test now demands that it neither runs nor dies until a donor is back, and then reads right. A model that had written neither judged it to be as strict.
 
 **Cost.** While some of the parent's memory has no copy in reach, its other threads' writes wait with the fork. If no repair can be had, the child waits until the operator adds a donor or room.
 

@@ -11,7 +11,7 @@ import pytest
 import store
 from calls.test_forks import next_step, start_parent
 from fleets import fullest, holds_within
-from local_cluster import process_state, wait_until
+from local_cluster import process_state
 
 PTRACE_DETACH, PTRACE_SYSCALL, PTRACE_GETEVENTMSG, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 24, 0x4201, 0x4206, 0x4207
 TRACESYSGOOD, TRACEFORK = 1, 2
