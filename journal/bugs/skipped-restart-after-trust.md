@@ -8,4 +8,4 @@
 
 **Lead.** No fix has been tried. Have status name such hosts, or let the next boot sign its claim.
 
-**Test.** `test_what_a_host_said_before_lets_no_stranger_pass_for_its_next_boot`, in `tests/faults/upgrades/test_first_admission.py`, is expected to fail. That is its case without the restart.
+**Test.** `test_nor_does_it_if_the_host_is_not_restarted`, in `tests/faults/upgrades/test_first_admission.py`, is expected to fail.

@@ -69,9 +69,16 @@ def admit_node_by_node(make_cluster, old):
     rig.verify()
 
 
-@pytest.mark.parametrize("is_restarted", [True, pytest.param(False, marks=pytest.mark.known_bug(
-    "skipped-restart-after-trust", shows="the stranger passed for it"))])
-def test_what_a_host_said_before_lets_no_stranger_pass_for_its_next_boot(own_network, make_cluster, is_restarted):
+def test_what_a_host_said_before_lets_no_stranger_pass_for_its_next_boot(own_network, make_cluster):
+    replay_what_a_host_said(make_cluster, is_restarted=True)
+
+
+@pytest.mark.known_bug("skipped-restart-after-trust", shows="the stranger passed for it")
+def test_nor_does_it_if_the_host_is_not_restarted(own_network, make_cluster):
+    replay_what_a_host_said(make_cluster, is_restarted=False)
+
+
+def replay_what_a_host_said(make_cluster, is_restarted):
     """Each heartbeat has the home that is in its host's state. A donor notes it when the host joins."""
     def home_in_state(host):
         state = open(rig.memory / f"{host}.state/host", "r+b")
